@@ -61,6 +61,7 @@ public final class DataServices {
                 .setHeartbeatIntervalMillis(intervalMillis)
                 .setStopping(stopping)
                 .build());
+        node.setFanOutBlocks(dataPort::isFanOutBlock);
         node.setUnreachableListener(dataPort::setUnreachable);
         node.sendHeartbeats();
         RpcProtocol protocol =

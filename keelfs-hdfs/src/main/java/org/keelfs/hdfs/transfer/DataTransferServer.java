@@ -185,6 +185,11 @@ public final class DataTransferServer implements Closeable {
                     .toList();
         }
 
+        /** Returns whether the block's writer has a pipeline of one to each member. Never blocks. */
+        public boolean isFanOutBlock(long blockId) {
+            return context.fanOutBlocks().containsBlock(blockId);
+        }
+
         /** Records whether the active server suspects this node as UNREACHABLE. Never blocks. */
         public void setUnreachable(boolean unreachable) {
             context.peers().setLocalNodeUnreachable(unreachable);

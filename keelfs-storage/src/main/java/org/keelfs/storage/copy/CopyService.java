@@ -14,11 +14,13 @@ import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.CopyOrder;
+import org.keelfs.core.order.proto.ExtendOrder;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 
 /** A node's repair copies in both directions. Methods and callbacks run on the control loop unless they say otherwise. */
@@ -63,6 +65,20 @@ public final class CopyService {
 
     /** Fetches the replica that {@code order} names. {@code callback} runs once, possibly within this call. */
     public void startCopy(CopyOrder order, Consumer<OrderResult> callback) {
+        startCopy(order, ReplicaState.FINALIZED, callback);
+    }
+
+    /** Like {@link #startCopy}, for a prefix of an open block, whose replica stays open. */
+    public void startExtension(ExtendOrder order, Consumer<OrderResult> callback) {
+        // As for a sealed block, any replica with at least this stamp and length is a source.
+        CopyOrder copy = CopyOrder.newBuilder()
+                .setReplica(order.getReplica().toBuilder().setSealed(true))
+                .setSourceAddress(order.getSourceAddress())
+                .build();
+        startCopy(copy, ReplicaState.OPEN, callback);
+    }
+
+    private void startCopy(CopyOrder order, ReplicaState targetState, Consumer<OrderResult> callback) {
         ReplicaVersion version = order.getReplica();
         long blockId = version.getBlockId();
         if (FinalizedReplicas.matchesVersion(store.findReplica(blockId), version)) {
@@ -86,6 +102,7 @@ public final class CopyService {
                 buffers,
                 connectionsBySource.computeIfAbsent(source, this::connectToSource),
                 version,
+                targetState,
                 order.getTargetVolumeId(),
                 result -> {
                     incomingByBlockId.remove(blockId);

@@ -33,6 +33,7 @@ final class IncomingCopy {
     private final ThrottledIo context;
     private final PieceBuffers buffers;
     private final ReplicaVersion version;
+    private final ReplicaState targetState;
     private final String targetVolumeId;
     private final Consumer<OrderResult> callback;
     private final Queue<Piece> pieces = new ArrayDeque<>();
@@ -53,12 +54,14 @@ final class IncomingCopy {
             PieceBuffers buffers,
             SourceConnection source,
             ReplicaVersion version,
+            ReplicaState targetState,
             String targetVolumeId,
             Consumer<OrderResult> callback) {
         this.context = context;
         this.buffers = buffers;
         this.source = source;
         this.version = version;
+        this.targetState = targetState;
         this.targetVolumeId = targetVolumeId;
         this.callback = callback;
         idleTimer = new IdleTimer(context.loop(), CopyProtocol.IDLE_TIMEOUT, this::handleSourceFailure);
@@ -169,10 +172,14 @@ final class IncomingCopy {
             if (writer.getLength() < version.getLength()) {
                 return Optional.empty();
             }
-            if (version.getSealed()) {
-                deleteNewerCorruptReplica();
+            if (targetState == ReplicaState.OPEN) {
+                writer.sync();
+            } else {
+                if (version.getSealed()) {
+                    deleteNewerCorruptReplica();
+                }
+                writer.finalizeReplica();
             }
-            writer.finalizeReplica();
             return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_DONE, ""));
         } catch (IOException e) {
             return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, e.toString()));

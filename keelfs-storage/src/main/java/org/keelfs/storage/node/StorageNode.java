@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,6 +29,7 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.storage.copy.CopyService;
+import org.keelfs.storage.order.LengthReporter;
 import org.keelfs.storage.order.LogPositionStore;
 import org.keelfs.storage.order.OrderExecutor;
 import org.keelfs.storage.order.OrderLog;
@@ -63,6 +65,7 @@ public final class StorageNode implements AutoCloseable {
     private final CopyService copies;
     private final Listener orderListener;
     private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
+    private volatile LongPredicate fanOutBlocks = _ -> false;
     private volatile LongConsumer heartbeatLatencyListener = _ -> {};
     private volatile Consumer<Boolean> unreachableListener = _ -> {};
 
@@ -93,8 +96,9 @@ public final class StorageNode implements AutoCloseable {
         long repairBytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
         duplicateRemover = new DuplicateRemover(runtime, controlLoop, store, readGate);
         copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
-        OrderExecutor orderExecutor =
-                new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond, this::getSessionId);
+        LengthReporter lengths = new LengthReporter(store, getReadGate(), blockId -> fanOutBlocks.test(blockId));
+        OrderExecutor orderExecutor = new OrderExecutor(
+                runtime, controlLoop, store, copies, lengths, repairBytesPerSecond, this::getSessionId);
         OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
         reports = new ReportService(
                 new ReportContext(
@@ -217,6 +221,11 @@ public final class StorageNode implements AutoCloseable {
     /** Sets the source of what heartbeats say about the data path. It is called on the heartbeat loop, and must not block. */
     public void setDataPathSource(Supplier<DataPathStatus> source) {
         dataPathSource = source;
+    }
+
+    /** Sets the test of whether a block's writer has a pipeline of one to each member. It must be thread-safe. */
+    public void setFanOutBlocks(LongPredicate blocks) {
+        fanOutBlocks = blocks;
     }
 
     /** Sets the consumer of whether the active server suspects this node as UNREACHABLE. It is called on the heartbeat loop. */

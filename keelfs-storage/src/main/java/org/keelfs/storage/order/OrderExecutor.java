@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -15,6 +14,7 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.CopyPrefixOrder;
 import org.keelfs.core.order.proto.FenceOrder;
+import org.keelfs.core.order.proto.FinalizeOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
@@ -53,10 +53,14 @@ public final class OrderExecutor {
     private final EventLoop loop;
     private final ReplicaStore store;
     private final CopyService copies;
+    private final LengthReporter lengths;
     private final LongSupplier sessionId;
 
     /** Clients wait for recovery, so it does not queue behind verifications and bulk deletions. */
     private final Executor recoveryWorkers;
+
+    /** A query answers from memory, so it does not queue behind fences, which read whole replicas. */
+    private final Executor queryWorkers;
 
     private final Executor cleanupWorkers;
 
@@ -71,13 +75,16 @@ public final class OrderExecutor {
             EventLoop loop,
             ReplicaStore store,
             CopyService copies,
+            LengthReporter lengths,
             long verifiedBytesPerSecond,
             LongSupplier sessionId) {
         this.loop = loop;
         this.store = store;
         this.copies = copies;
+        this.lengths = lengths;
         this.sessionId = sessionId;
         recoveryWorkers = runtime.getWorkerPool("recovery", 8);
+        queryWorkers = runtime.getWorkerPool("length-query", 8);
         cleanupWorkers = runtime.getWorkerPool("cleanup", 4);
         BandwidthLimiter limiter = new BandwidthLimiter(runtime.getClock(), loop, verifiedBytesPerSecond);
         verifier = new ThrottledVerifier(new ThrottledIo(loop, cleanupWorkers, store, limiter), 0);
@@ -92,16 +99,14 @@ public final class OrderExecutor {
                 cancelCopy(order.getCancelCopy().getBlockId());
                 callback.accept(DONE);
             }
-            case FENCE ->
-                runRecoveryTask(
-                        () -> fenceReplica(order.getFence()),
-                        result -> callback.accept(result.toBuilder()
-                                .setContinuousSessionId(store.hasServedContinuously() ? sessionId.getAsLong() : 0)
-                                .build()));
-            case FINALIZE ->
-                runRecoveryTask(() -> finalizeReplica(order.getFinalize().getReplica()), callback);
+            case FENCE -> runRecoveryTask(() -> fenceReplica(order.getFence()), addSessionId(callback));
+            case FINALIZE -> runRecoveryTask(() -> finalizeReplica(order.getFinalize()), callback);
             case COPY_PREFIX -> runRecoveryTask(() -> copyPrefix(order.getCopyPrefix()), callback);
-            case QUERY_LENGTH -> runRecoveryTask(() -> queryLength(order.getQueryLength()), callback);
+            case QUERY_LENGTH ->
+                runTask(queryWorkers, () -> queryLength(order.getQueryLength()), addSessionId(callback));
+            case EXTEND -> copies.startExtension(order.getExtend(), callback);
+            case MEASURE_PREFIX ->
+                runRecoveryTask(() -> measurePrefix(order.getMeasurePrefix().getBlockId()), callback);
             case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
             case KIND_NOT_SET ->
                 callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "unknown kind of order"));
@@ -189,21 +194,29 @@ public final class OrderExecutor {
     }
 
     private OrderResult queryLength(QueryLengthOrder order) throws IOException {
-        OptionalLong acknowledgedLength = store.getVisibleLength(order.getBlockId(), order.getMinStamp());
-        long length = acknowledgedLength.isPresent() ? acknowledgedLength.getAsLong() : readStoredLength(order);
+        return lengths.queryLength(order.getBlockId(), order.getMinStamp());
+    }
+
+    private Consumer<OrderResult> addSessionId(Consumer<OrderResult> callback) {
+        return result -> callback.accept(result.toBuilder()
+                .setContinuousSessionId(store.hasServedContinuously() ? sessionId.getAsLong() : 0)
+                .build());
+    }
+
+    private OrderResult measurePrefix(long blockId) throws IOException {
+        Replica prefix = store.measureVerifiedPrefix(blockId);
         return DONE.toBuilder()
-                .setReplica(ReplicaVersion.newBuilder().setLength(length))
+                .setReplica(OrderProtocol.createVersion(blockId, prefix.generationStamp(), prefix.length()))
                 .build();
     }
 
-    private long readStoredLength(QueryLengthOrder order) throws IOException {
-        try (ReplicaReader reader = store.openReader(order.getBlockId(), order.getMinStamp())) {
-            return reader.getReplica().length();
+    private OrderResult finalizeReplica(FinalizeOrder order) throws IOException {
+        ReplicaVersion replica = order.getReplica();
+        if (order.getSalvagesPrefix()) {
+            store.salvageVerifiedPrefix(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
+        } else {
+            store.finalizeRecovery(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
         }
-    }
-
-    private OrderResult finalizeReplica(ReplicaVersion replica) throws IOException {
-        store.finalizeRecovery(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
         return DONE;
     }
 

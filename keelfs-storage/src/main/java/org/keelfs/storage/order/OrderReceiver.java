@@ -50,6 +50,12 @@ public final class OrderReceiver {
         if (!order.getNodeName().equals(nodeName)) {
             return Optional.of("the order is for node '" + order.getNodeName() + "', and this is '" + nodeName + "'");
         }
+        if (order.hasQueryLength()) {
+            return order.getNamespaceId() == positionStore.getNamespaceId()
+                    ? Optional.empty()
+                    : Optional.of("the query has namespace id %x; this node has %x"
+                            .formatted(order.getNamespaceId(), positionStore.getNamespaceId()));
+        }
         LogPosition position = LogPosition.newBuilder()
                 .setIncarnation(order.getIncarnation())
                 .setEpoch(order.getEpoch())
@@ -90,6 +96,11 @@ public final class OrderReceiver {
             Optional<String> refusal = admitOrder(order);
             if (refusal.isPresent()) {
                 sendResult(order, OrderProtocol.createResult(Outcome.OUTCOME_REFUSED, refusal.get()));
+                return;
+            }
+            if (order.hasQueryLength()) {
+                // It changes nothing, and readers must not depend on a disk write.
+                executeOrder(order);
                 return;
             }
             positionStore.runWhenEpochSaved(isSaved -> {

@@ -73,6 +73,19 @@ public interface ReplicaStore extends ReplicaInventory {
      */
     Replica finalizeRecovery(long blockId, long recoveryStamp, long length) throws IOException;
 
+    /** Returns the block's corrupt replica, with the length of its longest prefix that matches its checksums. */
+    default Replica measureVerifiedPrefix(long blockId) throws IOException {
+        throw new ReplicaException(ReplicaException.Reason.MISMATCH, "Block " + blockId + " has no corrupt replica");
+    }
+
+    /**
+     * Replaces the block's corrupt replica, which goes to the trash, by a finalized copy of its verified prefix under {@code
+     * recoveryStamp}. Fails with MISMATCH unless {@link #measureVerifiedPrefix} still finds exactly {@code length} bytes.
+     */
+    default Replica salvageVerifiedPrefix(long blockId, long recoveryStamp, long length) throws IOException {
+        throw new ReplicaException(ReplicaException.Reason.MISMATCH, "Block " + blockId + " has no corrupt replica");
+    }
+
     /**
      * Copies the verified first {@code length} bytes of the replica with exactly {@code sourceStamp} to a
      * synced, finalized replica of another block. Repeatable.

@@ -287,6 +287,30 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
+    public Replica measureVerifiedPrefix(long blockId) throws IOException {
+        try (VerifiedPrefix prefix = VerifiedPrefix.open(catalog, blockId)) {
+            return prefix.replica();
+        }
+    }
+
+    @Override
+    public Replica salvageVerifiedPrefix(long blockId, long recoveryStamp, long length) throws IOException {
+        try (VerifiedPrefix prefix = VerifiedPrefix.open(catalog, blockId)) {
+            if (prefix.replica().length() != length || prefix.replica().generationStamp() >= recoveryStamp) {
+                throw new ReplicaException(
+                        Reason.MISMATCH,
+                        "The verified prefix " + prefix.replica() + " cannot be recovered to stamp " + recoveryStamp
+                                + " and length " + length);
+            }
+            try (ReplicaWriter target =
+                    createCopy(blockId, recoveryStamp, prefix.file().format())) {
+                prefix.copyTo(target);
+                return target.finalizeReplica();
+            }
+        }
+    }
+
+    @Override
     public Replica copyPrefix(long sourceBlockId, long sourceStamp, long length, long targetBlockId, long targetStamp)
             throws IOException {
         try (DiskReplicaReader source = DiskReplicaReader.open(catalog, sourceBlockId, sourceStamp, sourceStamp)) {

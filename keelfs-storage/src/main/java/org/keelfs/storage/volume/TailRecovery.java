@@ -33,7 +33,7 @@ record TailRecovery(ReplicaHeader savedHeader, long length, int tailChecksum, lo
         ReplicaHeader older = headers.getFirst();
         ReplicaHeader newer = headers.getLast();
         ReplicaFile file = new ReplicaFile(diskFile, newer.format());
-        long validLength = findValidLength(file, newer.format().getChunkStart(older.length()));
+        long validLength = findValidLength(file, newer.format().getChunkStart(older.length()), file.getStoredLength());
         ReplicaHeader saved = newer.length() <= older.length() || isComplete(file, newer, validLength) ? newer : older;
         if (saved.finalized() || validLength <= saved.length()) {
             return new TailRecovery(saved, saved.length(), saved.tailChecksum(), older.length());
@@ -51,20 +51,21 @@ record TailRecovery(ReplicaHeader savedHeader, long length, int tailChecksum, lo
         diskFile.sync();
     }
 
-    private static boolean isComplete(ReplicaFile file, ReplicaHeader header, long validLength) throws IOException {
+    /** Returns whether the bytes of {@code header} are intact, given that the first {@code validLength} are. */
+    static boolean isComplete(ReplicaFile file, ReplicaHeader header, long validLength) throws IOException {
         return validLength >= header.format().getChunkStart(header.length())
                 && file.getStoredLength() >= header.length()
                 && header.format().computeChecksum(file.readTail(header.length())) == header.tailChecksum();
     }
 
-    private static long findValidLength(ReplicaFile file, long startOffset) throws IOException {
+    /** Returns where the checksum-valid bytes that start at the chunk boundary {@code startOffset} end, at most at {@code endOffset}. */
+    static long findValidLength(ReplicaFile file, long startOffset, long endOffset) throws IOException {
         ChecksumFormat format = file.format();
-        long storedLength = file.getStoredLength();
         ByteBuffer data = ByteBuffer.allocate(file.getScanBytes());
         ByteBuffer checksums = ByteBuffer.allocate(format.getChecksumBytes(data.capacity()));
         long offset = startOffset;
-        while (offset < storedLength) {
-            int byteCount = (int) Math.min(data.capacity(), storedLength - offset);
+        while (offset < endOffset) {
+            int byteCount = (int) Math.min(data.capacity(), endOffset - offset);
             file.readData(offset, data.clear().limit(byteCount));
             file.readChecksums(offset, checksums.clear().limit(format.getChecksumBytes(byteCount)));
             int validBytes = format.countValidBytes(data.flip(), checksums.flip());

@@ -34,7 +34,8 @@ final class OrderFenceChecker {
     void observeSentMessage(SimulatedNode source, SimulatedNode target, Object message) {
         if (message instanceof OrderResult result) {
             Arrival arrival = arrivals.remove(new OrderId(target, source, result.getSequenceNumber()));
-            if (arrival != null && result.getOutcome() == Outcome.OUTCOME_DONE) {
+            // A length query changes nothing, and has no epoch.
+            if (arrival != null && !arrival.order().hasQueryLength() && result.getOutcome() == Outcome.OUTCOME_DONE) {
                 long epoch = arrival.order().getEpoch();
                 Violations.check(epoch >= arrival.fencedEpoch(), "I9: %s obeyed %s", source, arrival);
                 obeyedEpochs.merge(source, epoch, Math::max);
