@@ -94,13 +94,14 @@ class KeelfsTest {
     }
 
     @Test
-    void checksTheGroupFileIfItExists() throws IOException {
+    void checksTheGroupFile() throws IOException {
         Files.copy(Path.of("../conf/racks.example"), directory.resolve("racks"));
         Path groups = directory.resolve("groups");
         Path file = Files.writeString(
                 directory.resolve("keelfs.conf"),
                 Files.readString(Path.of("../conf/keelfs.conf.example")) + "security.group-source = " + groups);
-        assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.SUCCESS);
+        assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.USAGE);
+        assertThat(errors.toString()).contains(groups + ", which does not exist");
 
         Files.writeString(groups, "lab:alice,bob\nadmins:bob\n");
         assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.SUCCESS);
@@ -108,7 +109,7 @@ class KeelfsTest {
 
         Files.writeString(groups, "lab:alice bob\n");
         assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.USAGE);
-        assertThat(errors.toString()).contains("line 1: invalid user 'alice bob'");
+        assertThat(errors.toString()).contains("groups:1:", "invalid user 'alice bob'");
     }
 
     @Test

@@ -15,7 +15,7 @@ public final class JournalSettings {
     public static final ConfigKey<Long> SEGMENT_SIZE = ConfigKey.ofBytes(
             "journal.segment-size", "16MiB", 1024, "The size at which a journal node starts a new log file.");
 
-    public static final ConfigKey<Long> CHECKPOINT_BANDWIDTH = ConfigKey.ofBytes(
+    public static final ConfigKey<Long> CHECKPOINT_BANDWIDTH = ConfigKey.ofBandwidth(
             "journal.checkpoint-bandwidth",
             "100MB",
             1024,

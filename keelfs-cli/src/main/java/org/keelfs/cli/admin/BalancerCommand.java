@@ -52,7 +52,7 @@ final class BalancerCommand {
         @Override
         int run(AdminClient client) throws IOException {
             ConfigKey<Long> key =
-                    ConfigKey.ofBytes("--bandwidth", bandwidth, BalancerOperations.MIN_BYTES_PER_SECOND, "");
+                    ConfigKey.ofBandwidth("--bandwidth", bandwidth, BalancerOperations.MIN_BYTES_PER_SECOND, "");
             StartBalancerRequest request = StartBalancerRequest.newBuilder()
                     .setThresholdPercent(thresholdPercent)
                     .setBytesPerSecond(

@@ -139,11 +139,7 @@ public final class ClusterDirectory {
         Files.write(
                 temporaryFile,
                 configuration.getEntries().entrySet().stream()
-                        .map(entry -> entry.getKey() + " = "
-                                + entry.getValue()
-                                        .replace("\\", "\\\\")
-                                        .replace("\n", "\\n")
-                                        .replace("\r", "\\r"))
+                        .map(entry -> entry.getKey() + " = " + entry.getValue().replace("\\", "\\\\"))
                         .toList());
         Files.move(
                 temporaryFile,

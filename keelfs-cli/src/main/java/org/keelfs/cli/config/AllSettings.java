@@ -15,6 +15,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.config.OperatorFile;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
@@ -76,21 +77,30 @@ public final class AllSettings {
     public static void validate(Configuration configuration) {
         Map<String, ConfigKey<?>> keysByName = new TreeMap<>();
         SECTIONS.forEach(section -> section.getValue().forEach(key -> keysByName.put(key.name(), key)));
-        for (String name : configuration.getEntries().keySet()) {
+        for (Map.Entry<String, String> entry : configuration.getEntries().entrySet()) {
+            String name = entry.getKey();
             ConfigKey<?> key = keysByName.get(name);
+            String location = configuration.getLocation(name);
             if (key == null) {
                 throw new ConfigurationException(
-                        configuration.getSourceName() + ": unknown key '" + name + "'; the closest is '"
-                                + findClosestName(name, keysByName.keySet()) + "', and 'keelfs settings' lists all");
+                        location + ": unknown key '" + name + "'; " + suggestCorrection(name, keysByName.keySet()));
             }
+            OperatorFile.findInvalidCharacter(entry.getValue()).ifPresent(problem -> {
+                throw new ConfigurationException(location + ": key '" + name + "' has an invalid value: " + problem);
+            });
             configuration.get(key);
         }
         SettingConstraints.validate(configuration);
     }
 
-    private static String findClosestName(String name, Set<String> knownNames) {
+    /** A name that resembles no key is more likely the start of a wrapped list's second line. */
+    private static String suggestCorrection(String name, Set<String> knownNames) {
         LevenshteinDistance distance = LevenshteinDistance.getDefaultInstance();
-        return Collections.min(knownNames, Comparator.comparing(known -> distance.apply(name, known)));
+        String closestName = Collections.min(knownNames, Comparator.comparing(known -> distance.apply(name, known)));
+        return (distance.apply(name, closestName) <= closestName.length() / 2
+                        ? "the closest is '" + closestName + "'"
+                        : "a list continues on the next line only after ', \\'")
+                + ", and 'keelfs settings' lists all keys";
     }
 
     private static List<ConfigKey<?>> concatenate(List<ConfigKey<?>> first, List<ConfigKey<?>> second) {

@@ -15,10 +15,10 @@ public final class NodeSettings {
     private static final String NODE_PLACEHOLDER = "{node}";
 
     /**
-     * Shell syntax, HDFS's "[DISK]file:///data", and a list with another separator than the comma. Each is a valid name,
-     * so the data would go to a new directory on the wrong disk.
+     * Shell syntax, HDFS's "[DISK]file:///data", a comment, and a list that is not split at its separator. Each is a
+     * valid name, so the data would go to a new directory on the wrong disk.
      */
-    private static final Pattern MISREAD_PATH = Pattern.compile("^[~\"'\\[]|[$;{}*?\\[\\]]|[:\\s]/");
+    private static final Pattern MISREAD_PATH = Pattern.compile("^[~']|'$|(^|\\s)#|[\"`$;{}*?\\[\\]]|[:\\s]/|,\\s*/");
 
     private static final String PLAIN = ", without quotes, ~, $, wildcards, brace lists or a URI scheme";
 
@@ -83,7 +83,7 @@ public final class NodeSettings {
                 .map(text -> resolvePath(configuration, text.replace(NODE_PLACEHOLDER, nodeName)))
                 .toList();
         if (volumes.isEmpty() || Set.copyOf(volumes).size() != volumes.size()) {
-            throw new ConfigurationException(configuration.getSourceName() + ": key '" + VOLUMES.name()
+            throw new ConfigurationException(configuration.getLocation(VOLUMES.name()) + ": key '" + VOLUMES.name()
                     + "' has the invalid value " + volumes + "; expected one or more distinct directories");
         }
         return volumes;

@@ -1,7 +1,5 @@
 package org.keelfs.cli.config;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,9 +9,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.config.OperatorFile;
 import org.keelfs.core.net.NodeAddress;
 
-/** The list of storage nodes: one line {@code NAME HOST:PORT RACK} for each. {@code #} starts a comment. */
+/** The list of storage nodes: one line {@code NAME HOST:PORT RACK} for each, in an {@link OperatorFile}. */
 public final class RackFile {
     /** One storage node. Its name and rack are in lower case. */
     public record Entry(String name, NodeAddress address, String rack) {}
@@ -38,43 +37,38 @@ public final class RackFile {
     }
 
     public static List<Entry> read(Path file) {
-        List<String> lines;
-        try {
-            lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
-        } catch (IOException e) {
-            throw new ConfigurationException(file + ": cannot read it as UTF-8 text: " + e, e);
-        }
         List<Entry> entries = new ArrayList<>();
         Set<Object> namesAndAddresses = new HashSet<>();
-        for (int index = 0; index < lines.size(); index++) {
-            String line = lines.get(index)
-                    .replaceFirst("#.*", "")
-                    .replaceAll("\\h+", " ")
-                    .strip();
-            if (line.isEmpty()) {
-                continue;
-            }
+        for (OperatorFile.Line line : OperatorFile.readLines(file)) {
             try {
-                Entry entry = parseLine(line.toLowerCase(Locale.ROOT));
+                Entry entry = parseLine(line.text().toLowerCase(Locale.ROOT));
                 if (!namesAndAddresses.add(entry.name()) || !namesAndAddresses.add(entry.address())) {
                     throw new IllegalArgumentException("an earlier line has the same name or address");
                 }
                 entries.add(entry);
             } catch (IllegalArgumentException e) {
-                throw new ConfigurationException(
-                        file + ":" + (index + 1) + ": invalid line '" + line + "': " + e.getMessage(), e);
+                throw line.createError(String.valueOf(e.getMessage()));
             }
         }
         return entries;
     }
 
     private static Entry parseLine(String line) {
-        String[] fields = line.split(" ");
+        String[] fields = line.split(" +");
         if (fields.length != 3) {
             throw new IllegalArgumentException("expected NAME HOST:PORT RACK, separated by spaces");
         }
         // HDFS's topology files write a rack as "/rack".
         String rack = fields[2].replaceFirst("^/", "");
+        // Servers have stored such racks as earlier releases read them, so another reading would rename a rack.
+        if (rack.contains("#")) {
+            throw new IllegalArgumentException("a rack cannot contain '#', and a comment needs a space before it;"
+                    + " releases before 0.4.0 read this rack as '" + rack.replaceFirst("#.*", "") + "'");
+        }
+        if (rack.endsWith("/") || rack.contains("//")) {
+            throw new IllegalArgumentException("remove the trailing or repeated '/' on every line of this rack;"
+                    + " releases before 0.4.0 took '" + rack + "' for a separate rack");
+        }
         if (!NAME.matcher(fields[0]).matches() || !RACK.matcher(rack).matches()) {
             throw new IllegalArgumentException(
                     "expected a name and a rack of up to 63 letters, digits, '.', '_' and '-'");

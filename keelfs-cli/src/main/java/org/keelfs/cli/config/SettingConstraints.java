@@ -20,9 +20,10 @@ import org.keelfs.storage.node.StorageNodeSettings;
 final class SettingConstraints {
     private static final int JOURNAL_NODE_PORT_COUNT = Port.PEER.getOffset() + 1;
 
-    private record PortRange(String nodeName, String host, int firstPort, int lastPort) {
-        PortRange(String nodeName, NodeAddress address, int portCount) {
+    private record PortRange(String location, String nodeName, String host, int firstPort, int lastPort) {
+        PortRange(String location, String nodeName, NodeAddress address, int portCount) {
             this(
+                    location,
                     nodeName,
                     address.host().equalsIgnoreCase("localhost")
                             ? "127.0.0.1"
@@ -54,14 +55,15 @@ final class SettingConstraints {
                 Port.METADATA_SERVER_PORT_COUNT));
         ranges.addAll(listRanges(
                 configuration, ClusterSettings.JOURNAL_NODES, NodeKind.JOURNAL_NODE, JOURNAL_NODE_PORT_COUNT));
-        storageNodes.forEach(node -> ranges.add(new PortRange(node.name(), node.address(), Port.NODE_PORT_COUNT)));
+        storageNodes.forEach(node -> ranges.add(new PortRange(
+                RackFile.getFile(configuration).toString(), node.name(), node.address(), Port.NODE_PORT_COUNT)));
         ranges.sort(Comparator.comparing(PortRange::host).thenComparingInt(PortRange::firstPort));
         for (int index = 1; index < ranges.size(); index++) {
             PortRange lower = ranges.get(index - 1);
             PortRange upper = ranges.get(index);
             if (lower.host().equals(upper.host()) && upper.firstPort() <= lower.lastPort()) {
-                throw new ConfigurationException(configuration.getSourceName() + ": the ports of " + lower.describe()
-                        + " and " + upper.describe() + " overlap on host " + lower.host());
+                throw new ConfigurationException(upper.location() + ": the ports of " + lower.describe() + " and "
+                        + upper.describe() + " overlap on host " + lower.host());
             }
         }
     }
@@ -70,7 +72,11 @@ final class SettingConstraints {
             Configuration configuration, ConfigKey<List<NodeAddress>> key, NodeKind kind, int portCount) {
         List<NodeAddress> addresses = configuration.find(key).orElse(List.of());
         return IntStream.range(0, addresses.size())
-                .mapToObj(index -> new PortRange(kind.getNodeName(index), addresses.get(index), portCount))
+                .mapToObj(index -> new PortRange(
+                        configuration.getLocation(key.name()),
+                        kind.getNodeName(index),
+                        addresses.get(index),
+                        portCount))
                 .toList();
     }
 
@@ -81,7 +87,10 @@ final class SettingConstraints {
         if (lower.compareTo(upper) > 0 || (strict && lower.equals(upper))) {
             throw new ConfigurationException("%s: key '%s' (%d ms) must be %s '%s' (%d ms)"
                     .formatted(
-                            configuration.getSourceName(),
+                            configuration.getLocation(
+                                    configuration.getEntries().containsKey(lowerKey.name())
+                                            ? lowerKey.name()
+                                            : upperKey.name()),
                             lowerKey.name(),
                             lower.toMillis(),
                             strict ? "less than" : "at most",

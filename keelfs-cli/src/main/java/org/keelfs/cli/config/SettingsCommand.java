@@ -1,6 +1,5 @@
 package org.keelfs.cli.config;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,14 +94,14 @@ public final class SettingsCommand implements Callable<Integer> {
         return new CheckedFiles(configuration.getEntries(), storageNodes, readGroupFile(configuration));
     }
 
-    /** Only the machines of metadata servers need the file, so a missing one is no error. */
     private static Map<String, List<String>> readGroupFile(Configuration configuration) {
         Path file = Path.of(configuration.get(NamespaceSettings.GROUP_SOURCE));
-        try {
-            return file.isAbsolute() && Files.exists(file) ? new TreeMap<>(GroupFile.readMemberships(file)) : Map.of();
-        } catch (IOException e) {
-            throw new ConfigurationException(file + ": cannot read it as a UTF-8 group file: " + e, e);
+        if (file.isAbsolute() && !Files.exists(file)) {
+            String key = NamespaceSettings.GROUP_SOURCE.name();
+            throw new ConfigurationException(configuration.getLocation(key) + ": key '" + key + "' names " + file
+                    + ", which does not exist on this machine; every metadata server needs it");
         }
+        return file.isAbsolute() ? new TreeMap<>(GroupFile.readMemberships(file)) : Map.of();
     }
 
     private static String formatFiles(CheckedFiles files) {

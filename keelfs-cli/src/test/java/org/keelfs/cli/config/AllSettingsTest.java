@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.net.NodeAddress;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 
 class AllSettingsTest {
     @TempDir
@@ -59,12 +61,24 @@ class AllSettingsTest {
                 "security.superuser =",
                 "security.superuser = alice, bob",
                 "security.supergroup = \"admins\"",
+                "security.superuser = CORP\\hdfs",
+                "security.superuser = hdfs#operator",
+                "security.superuser = alice bob",
+                "security.group-memberships = ana:CORP\\research",
+                "security.group-memberships = \"ana:lab, bob:lab\"",
+                "storage.volumes = /data/0,#/data/1",
+                "node.directory = /data/0,/data/1",
+                "repair.bandwidth-per-node = 800Mb",
+                "storage.scrub-bandwidth = 80 mb",
+                "access.trusted-networks = 192.168.1/24",
+                "cluster.journal-nodes = 010.0.0.1:8480",
                 "client.block-size = 32GiB"
             })
     void refusesValueThatWouldBeMisread(String line) {
         assertThatThrownBy(() -> loadText(line))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContainingAll(
+                        "keelfs.conf:1:",
                         line.substring(0, line.indexOf(' ')),
                         line.substring(line.indexOf('=') + 1).strip());
     }
@@ -84,6 +98,51 @@ class AllSettingsTest {
                 .hasMessageContainingAll("keelfs.conf", expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "storage.volumes = “/data/0”                       | 1 | LEFT DOUBLE QUOTATION MARK",
+                "# operator;security.superuser = hdfs\u200b        | 2 | ZERO WIDTH SPACE",
+                "storage.volumes = /a, \\;#/b, \\;/c             | 1 | rest of the list on line 2",
+                "storage.volumes = /a, \\;/b, \\;  # /c          | 2 | rest of the list on line 3",
+                "storage.volumes = /a, \\;cluster.id=a            | 1 | rest of the list on line 2",
+                "storage.volumes = /a\\;/b                        | 1 | comma before the backslash",
+                "storage.volumes = /a,;  /b                        | 2 | a list continues on the next line",
+                "cluster.journal-nodes = a:1,;  b.example.org:1    | 2 | a list continues on the next line",
+                "cluster.id = a;;access.trusted-networks           | 3 | expected KEY = VALUE",
+                "cluster.id = a;Cluster.Id = b                     | 2 | keelfs.conf:1"
+            })
+    void namesTheLineAndCauseOfASyntaxError(String lines, int expectedLineNumber, String expectedCause) {
+        assertThatThrownBy(() -> loadText(lines.replace(';', '\n')))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("keelfs.conf:" + expectedLineNumber + ":", expectedCause);
+    }
+
+    @Test
+    void namesTheLineThatIsNotUtf8() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("keelfs.conf"), "# café\nsecurity.superuser = rené", StandardCharsets.ISO_8859_1);
+
+        assertThatThrownBy(() -> AllSettings.load(file, Map.of())).hasMessageContainingAll("keelfs.conf:2:", "UTF-8");
+    }
+
+    @Test
+    void readsContinuedListsAndEscapedBackslashes() throws IOException {
+        Configuration configuration = loadText("""
+                storage.volumes = \\
+                    /disk#0, \\ # the first disk
+                    /disk#1
+                security.superuser = CORP\\\\o'brien
+                security.supergroup = Domain Admins
+                """);
+
+        assertThat(configuration.get(NodeSettings.VOLUMES)).containsExactly("/disk#0", "/disk#1");
+        assertThat(configuration.get(NamespaceSettings.SUPERUSER)).isEqualTo("CORP\\o'brien");
+        assertThat(configuration.get(NamespaceSettings.SUPERGROUP)).isEqualTo("Domain Admins");
+    }
+
     @Test
     void acceptsAdjacentPortsAndEqualLeaseLimits() throws IOException {
         assertThat(loadText(
@@ -94,7 +153,7 @@ class AllSettingsTest {
 
     @Test
     void refusesStorageNodeOnThePortsOfAnotherNode() throws IOException {
-        Configuration configuration = loadText("cluster.journal-nodes = a:14");
+        Configuration configuration = loadText("cluster.journal-nodes = a:14\ncluster.rack-file = racks");
         assertThatThrownBy(() -> SettingConstraints.validatePorts(
                         configuration, List.of(new RackFile.Entry("s1", new NodeAddress("a", 10), "rack"))))
                 .hasMessageContaining("s1 (10 to 14) and journal-0");

@@ -39,7 +39,11 @@ class RackFileTest {
                 "A 127.0.0.1:9010 r1",
                 "b 127.0.0.1:9000 r1",
                 "../b 127.0.0.1:9010 r1",
-                "journal-0 127.0.0.1:9010 r1"
+                "journal-0 127.0.0.1:9010 r1",
+                "b 127.0.0.1:9010 rack#1",
+                "b 127.0.0.1:9010 /dc1/r3/",
+                "b 127.0.0.1:9010 /dc1//r3",
+                "b 127.0.1:9010 r1"
             })
     void namesFileAndLineOfInvalidEntry(String line) {
         assertThatThrownBy(() -> readText("a 127.0.0.1:9000 r1\n\n" + line))

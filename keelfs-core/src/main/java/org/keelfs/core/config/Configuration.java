@@ -1,14 +1,11 @@
 package org.keelfs.core.config;
 
-import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -16,10 +13,17 @@ import java.util.TreeMap;
 public final class Configuration {
     private final String sourceName;
     private final SortedMap<String, String> textsByName = new TreeMap<>();
+    /** The file and line of each entry that was read from a file. */
+    private final Map<String, String> locationsByName;
 
     /** Creates a configuration whose errors name {@code sourceName}. */
     public Configuration(String sourceName, Map<String, String> entries) {
+        this(sourceName, entries, Map.of());
+    }
+
+    private Configuration(String sourceName, Map<String, String> entries, Map<String, String> locationsByName) {
         this.sourceName = sourceName;
+        this.locationsByName = locationsByName;
         entries.forEach((name, text) -> textsByName.put(normalizeName(name), text.strip()));
     }
 
@@ -27,25 +31,19 @@ public final class Configuration {
         return new Configuration("configuration", entries);
     }
 
-    /** Reads a UTF-8 properties file, in which no key may be set twice. A {@code #} after a space starts a comment. */
+    /** Reads a {@link ConfigurationFile}, in which no key may be set twice. */
     public static Configuration load(Path file) {
-        Map<String, String> entries = new TreeMap<>();
-        Properties properties = new Properties() {
-            @Override
-            public synchronized Object put(Object name, Object text) {
-                if (entries.put(normalizeName(name.toString()), text.toString()) != null) {
-                    throw new ConfigurationException(file + ": key '" + name + "' is set more than once");
-                }
-                return text;
+        Map<String, String> entries = new HashMap<>();
+        Map<String, String> locationsByName = new HashMap<>();
+        for (ConfigurationFile.Entry entry : ConfigurationFile.readEntries(file)) {
+            String name = normalizeName(entry.name());
+            String earlierLocation = locationsByName.put(name, entry.line().getLocation());
+            if (earlierLocation != null) {
+                throw entry.line().createError("key '" + entry.name() + "' is already set at " + earlierLocation);
             }
-        };
-        try {
-            String text = Files.readString(file).replace("\uFEFF", "").replaceAll("\\h", " ");
-            properties.load(new StringReader(text.replaceAll(" #.*", "")));
-        } catch (IOException | IllegalArgumentException e) {
-            throw new ConfigurationException(file + ": cannot read it as a UTF-8 properties file: " + e, e);
+            entries.put(name, entry.value());
         }
-        return new Configuration(file.toString(), entries);
+        return new Configuration(file.toString(), entries, locationsByName);
     }
 
     /** Returns the value of {@code key}, or its default. */
@@ -65,8 +63,8 @@ public final class Configuration {
             return Optional.of(key.parser().apply(text));
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException(
-                    sourceName + ": key '" + key.name() + "' has the invalid value '" + text + "'; expected "
-                            + key.allowedValues(),
+                    getLocation(key.name()) + ": key '" + key.name() + "' has the invalid value '" + text
+                            + "'; expected " + key.allowedValues(),
                     e);
         }
     }
@@ -75,7 +73,9 @@ public final class Configuration {
     public Configuration with(Map<String, String> overrides) {
         Map<String, String> entries = new TreeMap<>(textsByName);
         overrides.forEach((name, text) -> entries.put(normalizeName(name), text));
-        return new Configuration(sourceName, entries);
+        Map<String, String> locations = new HashMap<>(locationsByName);
+        overrides.keySet().forEach(name -> locations.remove(normalizeName(name)));
+        return new Configuration(sourceName, entries, locations);
     }
 
     public Configuration with(ConfigKey<?> key, Object value) {
@@ -89,6 +89,11 @@ public final class Configuration {
 
     public String getSourceName() {
         return sourceName;
+    }
+
+    /** Returns {@code FILE:LINE} of the key called {@code name}, or the source's name if no line sets that key. */
+    public String getLocation(String name) {
+        return locationsByName.getOrDefault(name, sourceName);
     }
 
     private static String normalizeName(String name) {

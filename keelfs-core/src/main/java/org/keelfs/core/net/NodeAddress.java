@@ -25,11 +25,16 @@ public record NodeAddress(String host, int port) {
             throw new IllegalArgumentException("expected host:port, got '" + text + "'");
         }
         String host = text.substring(0, colonIndex).strip();
-        if (!HOST.matcher(host).matches()) {
+        if (!HOST.matcher(host).matches() || isAmbiguousIpv4Address(host)) {
             throw new IllegalArgumentException(
                     "expected a host name, an IPv4 address or an IPv6 address in brackets, got '" + host + "'");
         }
         return new NodeAddress(host, Integer.parseInt(portText));
+    }
+
+    /** Java reads {@code 10.1.2} as {@code 10.1.0.2}, and programs disagree on whether a leading zero means octal. */
+    public static boolean isAmbiguousIpv4Address(String host) {
+        return host.matches("[0-9.]+") && !host.matches("((0|[1-9][0-9]{0,2})\\.){3}(0|[1-9][0-9]{0,2})");
     }
 
     public int getPort(Port listener) {

@@ -5,7 +5,7 @@ import org.keelfs.core.config.ConfigKey;
 
 /** The settings that both ends of an order use. */
 public final class OrderSettings {
-    public static final ConfigKey<Long> REPAIR_BANDWIDTH = ConfigKey.ofBytes(
+    public static final ConfigKey<Long> REPAIR_BANDWIDTH = ConfigKey.ofBandwidth(
             "repair.bandwidth-per-node",
             "100MB",
             100_000,

@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.namenode;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.keelfs.core.config.AccountNames;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.config.OperatorFile;
 import org.keelfs.metadata.namespace.access.User;
 
 /**
@@ -23,10 +25,6 @@ public final class GroupFile implements GroupSource {
     private static final Splitter FIELD_SPLITTER = Splitter.on(':').trimResults();
     private static final Splitter USER_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
 
-    /** A user name with one of these is more likely a mistyped list, which would drop memberships. */
-    private static final CharMatcher INVALID_USER_CHARACTERS =
-            CharMatcher.whitespace().or(CharMatcher.anyOf(";\"#"));
-
     private final Path file;
     private final AtomicBoolean invalidated = new AtomicBoolean();
     private Map<String, Object> parsedAttributes = Map.of();
@@ -36,27 +34,23 @@ public final class GroupFile implements GroupSource {
         this.file = file;
     }
 
-    /** Returns the groups of each user that {@code file} names. */
-    public static Map<String, List<String>> readMemberships(Path file) throws IOException {
+    /** Returns the groups of each user that {@code file} names, or throws {@link ConfigurationException}. */
+    public static Map<String, List<String>> readMemberships(Path file) {
         Map<String, List<String>> groupsByUser = new HashMap<>();
-        List<String> lines = Files.readAllLines(file);
-        for (int index = 0; index < lines.size(); index++) {
-            String line = lines.get(index).replace("\uFEFF", "");
-            List<String> fields =
-                    FIELD_SPLITTER.splitToList(line.contains("#") ? line.replaceFirst("(^|\\h)#.*", "") : line);
-            if (fields.equals(List.of(""))) {
-                continue;
+        for (OperatorFile.Line line : OperatorFile.readLines(file)) {
+            List<String> fields = FIELD_SPLITTER.splitToList(line.text());
+            if (fields.size() != 2 && (fields.size() != 4 || !fields.get(2).matches("[0-9]*"))) {
+                throw line.createError("expected group:user,user or group:x:id:user,user");
             }
-            String group = fields.getFirst();
-            if ((fields.size() != 2 && fields.size() != 4) || group.isEmpty() || group.contains("\"")) {
-                throw createError(file, index, "expected group:user,user or group:x:id:user,user, without quotes");
-            }
-            for (String user : USER_SPLITTER.split(fields.getLast())) {
-                if (INVALID_USER_CHARACTERS.matchesAnyOf(user)) {
-                    throw createError(
-                            file, index, "invalid user '" + user + "'; separate names with commas, without quotes");
+            try {
+                String group = AccountNames.parseGroupName(fields.getFirst());
+                for (String user : USER_SPLITTER.split(fields.getLast())) {
+                    groupsByUser
+                            .computeIfAbsent(AccountNames.parseUserName(user), _ -> new ArrayList<>())
+                            .add(group);
                 }
-                groupsByUser.computeIfAbsent(user, _ -> new ArrayList<>()).add(group);
+            } catch (IllegalArgumentException e) {
+                throw line.createError(String.valueOf(e.getMessage()));
             }
         }
         return groupsByUser;
@@ -70,7 +64,11 @@ public final class GroupFile implements GroupSource {
         // The attributes are read first, so that a change during the parse causes another.
         Map<String, Object> attributes = Files.readAttributes(file, "fileKey,lastModifiedTime,size");
         if (!attributes.equals(parsedAttributes)) {
-            groupsByUser = readMemberships(file);
+            try {
+                groupsByUser = readMemberships(file);
+            } catch (ConfigurationException e) {
+                throw new IOException(e.getMessage(), e);
+            }
             parsedAttributes = attributes;
         }
         return Stream.of(user, User.getShortName(user))
@@ -82,9 +80,5 @@ public final class GroupFile implements GroupSource {
     @Override
     public void invalidateCache() {
         invalidated.set(true);
-    }
-
-    private static IOException createError(Path file, int lineIndex, String problem) {
-        return new IOException(file + ", line " + (lineIndex + 1) + ": " + problem);
     }
 }

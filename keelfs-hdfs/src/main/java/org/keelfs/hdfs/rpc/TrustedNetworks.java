@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.net.NodeAddress;
 
 /** Decides which peers may use a listener that does not authenticate them. */
 public final class TrustedNetworks {
@@ -42,7 +43,7 @@ public final class TrustedNetworks {
 
     static IpSubnetFilterRule parseNetwork(String text) {
         String[] parts = text.split("/", -1);
-        if (parts.length != 2) {
+        if (parts.length != 2 || NodeAddress.isAmbiguousIpv4Address(parts[0].strip())) {
             throw new IllegalArgumentException("expected address/prefix, got '" + text + "'");
         }
         return new IpSubnetFilterRule(

@@ -32,7 +32,7 @@ class GroupSourceTest {
 
         assertThatIOException()
                 .isThrownBy(() -> new GroupFile(file).readGroups("alice"))
-                .withMessageContaining("line 2");
+                .withMessageContaining("groups:2:");
     }
 
     @ParameterizedTest
@@ -57,14 +57,20 @@ class GroupSourceTest {
                 "lab:bob\talice",
                 "lab:\"bob,alice\"",
                 "\"lab\":alice",
-                "lab:alice#x"
+                "lab:alice#x",
+                "lab:'alice'",
+                "lab:“alice”",
+                "lab:alice\u200b",
+                "lab,ops:alice",
+                "lab:alice:bob:carol",
+                "lab:alice,\\"
             })
     void rejectsALineThatWouldLoseAMembership(String line) throws IOException {
         Path file = Files.writeString(directory.resolve("groups"), line);
 
         assertThatIOException()
                 .isThrownBy(() -> new GroupFile(file).readGroups("alice"))
-                .withMessageContaining("line 1");
+                .withMessageContaining("groups:1:");
     }
 
     @Test

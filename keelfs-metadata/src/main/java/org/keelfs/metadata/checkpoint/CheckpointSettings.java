@@ -18,7 +18,7 @@ public final class CheckpointSettings {
             1024,
             "A checkpoint is also written after this many bytes of edit records.");
 
-    public static final ConfigKey<Long> CACHE_BANDWIDTH = ConfigKey.ofBytes(
+    public static final ConfigKey<Long> CACHE_BANDWIDTH = ConfigKey.ofBandwidth(
             "checkpoint.cache-bandwidth",
             "400MB",
             1024,

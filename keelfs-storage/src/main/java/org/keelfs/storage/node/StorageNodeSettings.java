@@ -19,7 +19,7 @@ public final class StorageNodeSettings {
             "7d",
             "The pause between two passes of the scrubber, which verifies the checksums of every replica.");
 
-    public static final ConfigKey<Long> SCRUB_BANDWIDTH = ConfigKey.ofBytes(
+    public static final ConfigKey<Long> SCRUB_BANDWIDTH = ConfigKey.ofBandwidth(
             "storage.scrub-bandwidth", "24MB", 1_000, "The bytes per second that a node's scrubber reads.");
 
     public static final ConfigKey<Boolean> LOG_REPLICA_CHANGES = ConfigKey.ofBoolean(
