@@ -37,6 +37,9 @@ public final class FeatureVersion {
     /** The retry cache binds a request to a router, and routers state when a call arrived and on which connection. */
     public static final int ROUTER_BINDINGS = V4;
 
+    /** Epochs have random ids, by which a server compares its changes with those that storage nodes have seen. */
+    public static final int EPOCH_IDS = V4;
+
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 

@@ -75,17 +75,14 @@ public interface Journal extends AutoCloseable {
      */
     void resign(int successorIndex);
 
+    /** Makes every later election of this server exceed {@code epoch}, and starts one if it is active. */
+    void requestEpochAbove(long epoch);
+
     /**
      * Returns the server that a majority of journal nodes hear from as the writer. Empty means that an election is due
      * or running, or that no majority is reachable.
      */
     OptionalInt getActiveServerIndex();
-
-    /**
-     * Returns an upper bound on the last transaction of {@code epoch} and all earlier epochs, or {@link Long#MAX_VALUE} if this
-     * server has read no later epoch. It is exact for the recent epochs that have ended since the loaded checkpoint.
-     */
-    long getLastTransactionBound(long epoch);
 
     /**
      * Returns the newest feature version that the standby {@code peerIndex} supports, as the journal nodes relay it. It is 0

@@ -155,8 +155,8 @@ public final class JournalClient implements Journal {
     }
 
     @Override
-    public long getLastTransactionBound(long epoch) {
-        return roles.getLastTransactionBound(epoch);
+    public void requestEpochAbove(long epoch) {
+        journalLoop.execute(() -> roles.requestEpochAbove(epoch));
     }
 
     @Override

@@ -33,8 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a metadata server through its roles, each of which is one inner class. Confined to the journal's event loop, except for
- * {@link #getStatus}, {@link #getRestoreEpoch}, {@link #getLastTransactionBound},
- * {@link #getPeerVersion}, {@link #hasStandby} and {@link #findImpairment}.
+ * {@link #getStatus}, {@link #getRestoreEpoch}, {@link #getPeerVersion}, {@link #hasStandby} and {@link #findImpairment}.
  */
 final class RoleMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
@@ -146,6 +145,11 @@ final class RoleMachine {
         }
     }
 
+    void requestEpochAbove(long epoch) {
+        watermark.raise(epoch, Positions.ORIGIN);
+        resign(serverIndex);
+    }
+
     /** Returns the status as of the last report or tick. */
     JournalStatus getStatus() {
         return status;
@@ -157,10 +161,6 @@ final class RoleMachine {
 
     long getRestoreEpoch() {
         return restoreEpoch;
-    }
-
-    long getLastTransactionBound(long epoch) {
-        return tailer.getLastTransactionBound(epoch);
     }
 
     int getPeerVersion(int peerIndex) {

@@ -45,9 +45,14 @@ public interface EditLog {
 
     long getCommittedTransactionId();
 
-    /** Returns an upper bound on the last transaction of {@code epoch} and all earlier epochs, or {@link Long#MAX_VALUE}. */
-    default long getLastTransactionBound(long epoch) {
-        return Long.MAX_VALUE;
+    /** Returns the random id of this epoch, or 0 if the log is not journaled. */
+    default long getEpochId() {
+        return 0;
+    }
+
+    /** Ends this epoch soon, and makes this server's next one higher than {@code epoch}. */
+    default void requestEpochAbove(long epoch) {
+        throw new UnsupportedOperationException("only a journaled log can start an epoch above " + epoch);
     }
 
     /** Returns the size of the records that await a majority. */

@@ -13,6 +13,7 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     private final NodeRuntime runtime;
     private final Journal journal;
     private final long epoch;
+    private final long epochId;
     private final FeatureVersion featureVersion;
     private final Consumer<EditRecord> applier;
     private final CompletableFuture<?> startupCompletion;
@@ -20,6 +21,7 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     /** The last record that raised no inode version, and so can have affected any result. */
     private volatile long lastUnversionedId;
 
+    private boolean epochIdJournaled;
     private boolean applying;
     private boolean closed;
 
@@ -33,6 +35,7 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
         this.runtime = runtime;
         this.journal = journal;
         this.epoch = epoch;
+        epochId = runtime.createRandom().nextLong(1, Long.MAX_VALUE);
         this.featureVersion = featureVersion;
         this.applier = applier;
         this.startupCompletion = startupCompletion;
@@ -40,6 +43,10 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
 
     @Override
     public long append(EditRecord.Builder builder) {
+        if (!epochIdJournaled && featureVersion.isAtLeast(FeatureVersion.EPOCH_IDS) && EditRecords.isChange(builder)) {
+            epochIdJournaled = true;
+            builder.setEpochId(epochId);
+        }
         EditRecord record = EditRecords.buildRecord(builder, runtime.getClock().wallTimeMillis());
         if (closed || applying) {
             throw runtime.halt("record appended " + (closed ? "after its epoch" : "within another") + ": " + record);
@@ -105,8 +112,13 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
-    public long getLastTransactionBound(long earlierEpoch) {
-        return journal.getLastTransactionBound(earlierEpoch);
+    public long getEpochId() {
+        return epochId;
+    }
+
+    @Override
+    public void requestEpochAbove(long seenEpoch) {
+        journal.requestEpochAbove(seenEpoch);
     }
 
     @Override

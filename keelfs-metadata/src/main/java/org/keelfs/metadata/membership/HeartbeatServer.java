@@ -2,11 +2,8 @@ package org.keelfs.metadata.membership;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,35 +31,8 @@ public final class HeartbeatServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 40;
     private static final int MAX_NAME_LENGTH = 255;
-    private static final int MAX_EPOCH_COUNT = 64;
 
-    /**
-     * The highest log positions that the nodes of one namespace have seen.
-     *
-     * @param fromOtherEpochs leaves out the positions that this server can have sent in its current epoch
-     * @param transactionIdsByEpoch the highest transaction seen with each of the latest epochs of {@code overall}'s
-     *     incarnation; immutable, and replaced only when it changes
-     */
-    public record SeenPositions(
-            LogPosition overall, LogPosition fromOtherEpochs, Map<Long, Long> transactionIdsByEpoch) {
-        private static final SeenPositions NONE =
-                new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Map.of());
-
-        private Map<Long, Long> mergeTransactionIds(LogPosition position) {
-            Map<Long, Long> known =
-                    position.getIncarnation() > overall.getIncarnation() ? Map.of() : transactionIdsByEpoch;
-            if (position.getIncarnation() < overall.getIncarnation()
-                    || position.getCommittedTransactionId() <= known.getOrDefault(position.getEpoch(), 0L)) {
-                return known;
-            }
-            NavigableMap<Long, Long> merged = new TreeMap<>(known);
-            merged.put(position.getEpoch(), position.getCommittedTransactionId());
-            if (merged.size() > MAX_EPOCH_COUNT) {
-                merged.pollFirstEntry();
-            }
-            return Collections.unmodifiableMap(merged);
-        }
-    }
+    private record ReplyTemplate(HeartbeatReply reply, Announcement announcement) {}
 
     private record StartStamp(long sessionId, long stamp) {}
 
@@ -77,8 +47,8 @@ public final class HeartbeatServer implements AutoCloseable {
     private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
 
     private final Map<String, StartStamp> startStampsByNode = new ConcurrentHashMap<>();
-    private volatile HeartbeatReply replyTemplate = HeartbeatReply.getDefaultInstance();
-    private volatile long announcementLimit = Long.MAX_VALUE;
+    private volatile ReplyTemplate replyTemplate =
+            new ReplyTemplate(HeartbeatReply.getDefaultInstance(), Announcement.NONE);
     private volatile FeatureVersion featureVersion = new FeatureVersion();
     private volatile Runnable registrationListener = () -> {};
     private volatile Predicate<String> unreachablePredicate = _ -> false;
@@ -120,15 +90,6 @@ public final class HeartbeatServer implements AutoCloseable {
         startStampsByNode.put(nodeName, new StartStamp(sessionId, stamp));
     }
 
-    /** Sets the highest transaction id that the replies of later templates state. */
-    public void setAnnouncementLimit(long transactionId) {
-        announcementLimit = transactionId;
-    }
-
-    long getAnnouncementLimit() {
-        return announcementLimit;
-    }
-
     public boolean hasRosteredNodes() {
         return roster.getNodeCount() > 0;
     }
@@ -149,8 +110,8 @@ public final class HeartbeatServer implements AutoCloseable {
     }
 
     /** Sets what later replies say about this server. */
-    void setReplyTemplate(HeartbeatReply template) {
-        replyTemplate = template;
+    void setReplyTemplate(HeartbeatReply template, Announcement announcement) {
+        replyTemplate = new ReplyTemplate(template, announcement);
     }
 
     /** Sets what runs, on the heartbeat thread, when a heartbeat brings a new node, address or volume. */
@@ -188,16 +149,9 @@ public final class HeartbeatServer implements AutoCloseable {
         // A restored journal issues an epoch again, so an equal epoch does not prove that this server sent the
         // position.
         boolean fromThisEpoch =
-                position.getEpoch() == replyTemplate.getPosition().getEpoch()
+                position.getEpoch() == replyTemplate.reply().getPosition().getEpoch()
                         && position.getCommittedTransactionId() <= highestSentTransactionId;
-        seenPositionsByNamespace.put(
-                heartbeat.getNamespaceId(),
-                new SeenPositions(
-                        ReportProtocols.mergePositions(seen.overall(), position),
-                        fromThisEpoch
-                                ? seen.fromOtherEpochs()
-                                : ReportProtocols.mergePositions(seen.fromOtherEpochs(), position),
-                        seen.mergeTransactionIds(position)));
+        seenPositionsByNamespace.put(heartbeat.getNamespaceId(), seen.addPosition(position, fromThisEpoch));
     }
 
     private static void validateHeartbeat(Heartbeat heartbeat) {
@@ -251,10 +205,11 @@ public final class HeartbeatServer implements AutoCloseable {
             }
             NodeHeartbeat previous = liveness.findHeartbeat(heartbeat.getNodeName());
             liveness.recordHeartbeat(heartbeat);
-            HeartbeatReply template = replyTemplate;
-            highestSentTransactionId =
-                    Math.max(highestSentTransactionId, template.getPosition().getCommittedTransactionId());
-            HeartbeatReply.Builder reply = template.toBuilder();
+            ReplyTemplate template = replyTemplate;
+            highestSentTransactionId = Math.max(
+                    highestSentTransactionId, template.reply().getPosition().getCommittedTransactionId());
+            HeartbeatReply.Builder reply = template.reply().toBuilder();
+            template.announcement().offerLastChange(heartbeat.getHighestPosition(), reply);
             StartStamp start = startStampsByNode.get(heartbeat.getNodeName());
             if (start != null && start.sessionId() == heartbeat.getSessionId()) {
                 reply.setStartStamp(start.stamp());
@@ -288,7 +243,8 @@ public final class HeartbeatServer implements AutoCloseable {
             connection.send(HeartbeatReply.newBuilder()
                     .setSequence(heartbeat.getSequence())
                     .setRefusal(refusal.reason())
-                    .setRefusalIsPermanent(refusal.permanent() && replyTemplate.getActive())
+                    .setRefusalIsPermanent(
+                            refusal.permanent() && replyTemplate.reply().getActive())
                     .build());
         }
 

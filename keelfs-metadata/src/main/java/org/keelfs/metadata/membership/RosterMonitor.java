@@ -11,17 +11,16 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
-import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.report.proto.VolumeStatus;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.block.ReplicaUpdater;
-import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterVolume.Presence;
 import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
@@ -54,7 +53,7 @@ public final class RosterMonitor implements AutoCloseable {
     private final Liveness liveness;
     private final VolumeAccounting accounting;
     private final HeartbeatServer heartbeatServer;
-    private final StampCounter stamps;
+    private final Supplier<Announcement> announcementSource;
     private final AbsenceTimers timers;
     private final RosterListener windowListener = new RosterListener() {
         // Converts a new window's wall time before the wall clock can jump.
@@ -89,7 +88,7 @@ public final class RosterMonitor implements AutoCloseable {
             Liveness liveness,
             VolumeAccounting accounting,
             HeartbeatServer heartbeatServer,
-            StampCounter stamps) {
+            Supplier<Announcement> announcementSource) {
         this.runtime = runtime;
         this.configuration = configuration;
         this.applyLoop = applyLoop;
@@ -98,7 +97,7 @@ public final class RosterMonitor implements AutoCloseable {
         this.liveness = liveness;
         this.accounting = accounting;
         this.heartbeatServer = heartbeatServer;
-        this.stamps = stamps;
+        this.announcementSource = announcementSource;
         timers = new AbsenceTimers(runtime.getClock(), liveness);
     }
 
@@ -128,7 +127,7 @@ public final class RosterMonitor implements AutoCloseable {
         checkTimer.cancel();
         roster.removeListener(windowListener);
         heartbeatServer.setRegistrationListener(() -> {});
-        heartbeatServer.setReplyTemplate(HeartbeatReply.getDefaultInstance());
+        heartbeatServer.setReplyTemplate(HeartbeatReply.getDefaultInstance(), Announcement.NONE);
     }
 
     private void scheduleRegistration() {
@@ -391,19 +390,16 @@ public final class RosterMonitor implements AutoCloseable {
 
     /** Tells the nodes, through heartbeat replies, how far the log has committed. */
     private void publishPosition() {
+        Announcement announcement = announcementSource.get();
         HeartbeatReply reply = HeartbeatReply.newBuilder()
                 .setActive(true)
                 .setFeatureVersion(editLog.getFeatureVersion().getNumber())
                 .setNamespaceId(roster.getNamespaceId())
-                .setPosition(LogPosition.newBuilder()
-                        .setIncarnation(stamps.getIncarnation())
-                        .setEpoch(editLog.getEpoch())
-                        .setCommittedTransactionId(Math.min(
-                                editLog.getLastAppliedTransactionId(), heartbeatServer.getAnnouncementLimit())))
+                .setPosition(announcement.position())
                 .build();
         editLog.runWhenCommitted(() -> {
             if (!closed) {
-                heartbeatServer.setReplyTemplate(reply);
+                heartbeatServer.setReplyTemplate(reply, announcement);
             }
         });
     }

@@ -4,13 +4,19 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.report.proto.ChangePosition;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.history.Ancestry;
+import org.keelfs.metadata.history.ChangeHistory;
+import org.keelfs.metadata.membership.Announcement;
 import org.keelfs.metadata.membership.HeartbeatServer;
+import org.keelfs.metadata.membership.SeenPositions;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.RollbackDetected;
 import org.keelfs.metadata.proto.RollbackOverride;
@@ -25,9 +31,8 @@ import org.slf4j.LoggerFactory;
  * <p>A deposed server sees the same evidence. It refuses changes too, but journals nothing, because the journal round
  * that has to confirm the evidence first never completes.
  *
- * <p>The log can grow past a rollback before the nodes connect. So until they have, they are told of no transaction after the
- * adopted log. That limit is journaled, so that a successor compares their positions with the same transaction.
- * A position is also compared with the end of its own epoch in the log, which needs no record.
+ * <p>A node's last change is compared with the log by {@link Ancestry}. An epoch that made no change is no loss, but the nodes
+ * fence by its number, so this server then starts a higher one.
  */
 public final class RollbackDetector implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
@@ -38,13 +43,14 @@ public final class RollbackDetector implements AutoCloseable {
     private final StampCounter stamps;
     private final ReplicaUpdater updater;
     private final HeartbeatServer heartbeatServer;
-    private final long promotionTransactionId;
+    private final ChangeHistory history;
+    private final Version3Rollback version3;
     private final Cancellable checkTimer;
 
-    /** The input of {@code epochEvidence}, which is cached because every change asks for it. */
-    private Map<Long, Long> comparedTransactionIds = Map.of();
+    /** The input of {@code ancestryEvidence}, which is cached because every change asks for it. */
+    private Map<Long, ChangePosition> comparedChanges = Map.of();
 
-    private @Nullable String epochEvidence;
+    private @Nullable String ancestryEvidence;
 
     /**
      * Starts checking. Called at promotion, before this epoch's first change.
@@ -56,6 +62,7 @@ public final class RollbackDetector implements AutoCloseable {
             EditLog editLog,
             long adoptedTransactionId,
             SafeMode safeMode,
+            ChangeHistory history,
             StampCounter stamps,
             ReplicaUpdater updater,
             HeartbeatServer heartbeatServer) {
@@ -64,10 +71,11 @@ public final class RollbackDetector implements AutoCloseable {
         this.stamps = stamps;
         this.updater = updater;
         this.heartbeatServer = heartbeatServer;
-        long inheritedLimit = safeMode.getAnnouncementLimit();
-        promotionTransactionId = inheritedLimit != 0 ? inheritedLimit : adoptedTransactionId;
-        boolean limited = inheritedLimit != 0 || awaitsNodes();
-        setAnnouncementLimit(limited ? promotionTransactionId : 0);
+        this.history = history;
+        version3 = new Version3Rollback(editLog, adoptedTransactionId, safeMode, heartbeatServer);
+        if (!hasEpochIds()) {
+            version3.startLimit();
+        }
         safeMode.setRollbackEvidenceSource(this::findEvidence);
         checkTimer = applyLoop.scheduleRepeating(CHECK_INTERVAL, this::checkEvidence);
     }
@@ -92,32 +100,59 @@ public final class RollbackDetector implements AutoCloseable {
         return SafeModeEdit.newBuilder().setRollbackOverride(override).build();
     }
 
+    /** Returns what to tell the nodes once every applied record has committed. */
+    public Announcement createAnnouncement() {
+        LogPosition position = LogPosition.newBuilder()
+                .setIncarnation(stamps.getIncarnation())
+                .setEpoch(editLog.getEpoch())
+                .setCommittedTransactionId(
+                        hasEpochIds() ? editLog.getLastAppliedTransactionId() : version3.getAnnouncedTransactionId())
+                .setEpochId(hasEpochIds() ? editLog.getEpochId() : 0)
+                .build();
+        // A node that missed the lost changes would otherwise hold this log's operator actions against the intact one.
+        boolean isRolledBack = safeMode.isRollbackJournaled() || findEvidence() != null;
+        return new Announcement(position, isRolledBack ? null : history.getAncestry());
+    }
+
     @Override
     public void close() {
         checkTimer.cancel();
         safeMode.setRollbackEvidenceSource(() -> null);
     }
 
-    private boolean awaitsNodes() {
-        return heartbeatServer.hasRosteredNodes()
-                && (!safeMode.getStartupCompletion().isDone()
-                        || heartbeatServer.getSeenPositions().overall().getEpoch() == 0);
-    }
-
-    private void setAnnouncementLimit(long transactionId) {
-        if (transactionId != safeMode.getAnnouncementLimit()) {
-            editLog.append(EditRecord.newBuilder()
-                    .setSafeMode(SafeModeEdit.newBuilder().setAnnouncementLimit(transactionId)));
-        }
-        heartbeatServer.setAnnouncementLimit(transactionId == 0 ? Long.MAX_VALUE : transactionId);
+    private boolean hasEpochIds() {
+        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.EPOCH_IDS);
     }
 
     private void checkEvidence() {
-        if (editLog.isOpen() && !awaitsNodes() && findEvidence() == null) {
-            setAnnouncementLimit(0);
+        if (safeMode.isRollbackJournaled()) {
+            return;
         }
-        if (!safeMode.isRollbackJournaled() && findEvidence() != null) {
+        SeenPositions seen = heartbeatServer.getSeenPositions();
+        if (findEvidence() != null) {
             editLog.runWhenCommitted(this::journalEvidence);
+        } else if (!hasEpochIds()) {
+            version3.endLimitIfNodesConnected();
+        } else if (isEpochFenced(seen)) {
+            editLog.runWhenCommitted(() -> startEpochAbove(seen.overall().getEpoch()));
+        }
+    }
+
+    /** Returns whether a node knows a higher epoch, or another writer of this one. */
+    private boolean isEpochFenced(SeenPositions seen) {
+        long seenEpoch = seen.overall().getEpoch();
+        return seen.overall().getIncarnation() == stamps.getIncarnation()
+                && (seenEpoch == editLog.getEpoch()
+                        ? seen.epochIds().stream().anyMatch(epochId -> epochId != editLog.getEpochId())
+                        : seenEpoch > editLog.getEpoch());
+    }
+
+    private void startEpochAbove(long seenEpoch) {
+        if (editLog.isOpen()) {
+            LOGGER.warn(
+                    "A storage node has seen epoch {} of another copy of the journal, and no change that this one lacks",
+                    seenEpoch);
+            editLog.requestEpochAbove(seenEpoch);
         }
     }
 
@@ -137,41 +172,32 @@ public final class RollbackDetector implements AutoCloseable {
             return "a replica has generation stamp " + reportedStamp + ", but the last one issued is "
                     + stamps.getLastStamp();
         }
-        HeartbeatServer.SeenPositions seen = heartbeatServer.getSeenPositions();
-        String evidence = comparePosition(seen.fromOtherEpochs(), promotionTransactionId);
-        if (evidence == null) {
-            evidence = comparePosition(seen.overall(), editLog.getLastAppliedTransactionId());
+        SeenPositions seen = heartbeatServer.getSeenPositions();
+        int seenIncarnation = seen.overall().getIncarnation();
+        if (seenIncarnation != stamps.getIncarnation()) {
+            return seenIncarnation < stamps.getIncarnation()
+                    ? null
+                    : "a storage node has seen incarnation " + seenIncarnation + ", but the log is at incarnation "
+                            + stamps.getIncarnation();
         }
-        return evidence != null || seen.overall().getIncarnation() != stamps.getIncarnation()
-                ? evidence
-                : compareEpochEnds(seen.transactionIdsByEpoch());
+        String evidence = compareChanges(seen.changesByEpochId());
+        return evidence != null || hasEpochIds() ? evidence : version3.findEvidence(seen);
     }
 
-    /** A server announces only committed transactions, so every later epoch of the same log starts after them. */
+    /** Later records cannot change the result, because they belong to an epoch whose changes only this server announces. */
     @SuppressWarnings("ReferenceEquality") // An unchanged map is the same instance.
-    private @Nullable String compareEpochEnds(Map<Long, Long> transactionIdsByEpoch) {
-        if (transactionIdsByEpoch != comparedTransactionIds) {
-            comparedTransactionIds = transactionIdsByEpoch;
-            epochEvidence = transactionIdsByEpoch.entrySet().stream()
-                    .filter(seen -> seen.getValue() > editLog.getLastTransactionBound(seen.getKey()))
+    private @Nullable String compareChanges(Map<Long, ChangePosition> changesByEpochId) {
+        if (changesByEpochId != comparedChanges) {
+            comparedChanges = changesByEpochId;
+            Ancestry ancestry = history.getAncestry();
+            ancestryEvidence = changesByEpochId.values().stream()
+                    .filter(change -> !ancestry.contains(change))
                     .findFirst()
-                    .map(seen -> "a storage node has seen transaction " + seen.getValue() + " in epoch " + seen.getKey()
-                            + ", but that epoch of the log ended by transaction "
-                            + editLog.getLastTransactionBound(seen.getKey()))
+                    .map(change ->
+                            "a storage node has seen change %d, of the epoch with id %x, which is not among the log's %d changes"
+                                    .formatted(change.getNumber(), change.getEpochId(), ancestry.changeCount()))
                     .orElse(null);
         }
-        return epochEvidence;
-    }
-
-    private @Nullable String comparePosition(LogPosition seen, long lastTransactionId) {
-        boolean beyondLog = seen.getIncarnation() == stamps.getIncarnation()
-                ? seen.getEpoch() > editLog.getEpoch() || seen.getCommittedTransactionId() > lastTransactionId
-                : seen.getIncarnation() > stamps.getIncarnation();
-        return beyondLog
-                ? "a storage node has seen transaction " + seen.getCommittedTransactionId() + " (incarnation "
-                        + seen.getIncarnation() + ", epoch " + seen.getEpoch() + "), but the log ended at "
-                        + lastTransactionId + " (incarnation " + stamps.getIncarnation() + ", epoch "
-                        + editLog.getEpoch() + ")"
-                : null;
+        return ancestryEvidence;
     }
 }

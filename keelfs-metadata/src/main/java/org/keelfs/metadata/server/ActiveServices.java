@@ -73,6 +73,7 @@ public final class ActiveServices implements AutoCloseable {
                 editLog,
                 adoptedTransactionId,
                 state.safeMode(),
+                state.history(),
                 stamps,
                 standing.getUpdater(),
                 standing.getHeartbeatServer());
@@ -85,7 +86,7 @@ public final class ActiveServices implements AutoCloseable {
                 liveness,
                 accounting,
                 standing.getHeartbeatServer(),
-                stamps);
+                rollbackDetector::createAnnouncement);
         rosterMonitor.start();
         reportServer = standing.getReportServer();
         reportServer.setEditLog(editLog);

@@ -8,11 +8,11 @@ import org.keelfs.metadata.admin.AuditTrail;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.history.ChangeHistory;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.proto.BalancerPolicy;
 import org.keelfs.metadata.proto.EditRecord;
-import org.keelfs.metadata.proto.SafeModeEdit;
 import org.keelfs.metadata.replication.BalancerState;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.table.TableMemory;
@@ -28,7 +28,8 @@ public record MetadataState(
         SafeMode safeMode,
         NamespaceState namespace,
         AuditTrail auditTrail,
-        BalancerState balancer) {
+        BalancerState balancer,
+        ChangeHistory history) {
 
     /** Returns the state before the first record. */
     public static MetadataState createEmpty(
@@ -45,14 +46,15 @@ public record MetadataState(
                 new SafeMode(configuration, clock, applyLoop, blocks, locations),
                 new NamespaceState(memory, blocks),
                 new AuditTrail(),
-                new BalancerState());
+                new BalancerState(),
+                new ChangeHistory(blocks.getUndoLog()));
         state.getDurableComponents().forEach(component -> component.getTables().forEach(blocks.getUndoLog()::addTable));
         return state;
     }
 
     /** Returns what a checkpoint stores, in dependency order. */
     public List<DurableState> getDurableComponents() {
-        return List.of(features, blocks, roster, safeMode, namespace, auditTrail, balancer);
+        return List.of(features, blocks, roster, safeMode, namespace, auditTrail, balancer, history);
     }
 
     /** Applies one record. The active, a standby and a restart all use this method (I3). */
@@ -84,6 +86,7 @@ public record MetadataState(
             }
         }
         auditTrail.apply(record);
+        history.apply(record);
     }
 
     /** Applies the active's own record {@code transactionId}, so that it can be undone until it has committed. */
@@ -94,11 +97,6 @@ public record MetadataState(
             undoLog.beginRecord(transactionId);
             if (record.hasRoster()) {
                 roster.saveAbsencesForUndo(undoLog);
-            } else if (record.hasSafeMode()) {
-                SafeModeEdit oldLimit = SafeModeEdit.newBuilder()
-                        .setAnnouncementLimit(safeMode.getAnnouncementLimit())
-                        .build();
-                undoLog.addAction(() -> safeMode.apply(oldLimit));
             } else if (record.hasBalancer()) {
                 BalancerPolicy oldPolicy = balancer.getPolicy();
                 undoLog.addAction(() -> balancer.apply(oldPolicy));
@@ -115,7 +113,6 @@ public record MetadataState(
         return !record.hasOperatorAction()
                 && switch (record.getEditCase()) {
                     case NAMESPACE, BALANCER -> true;
-                    case SAFE_MODE -> record.getSafeMode().hasAnnouncementLimit();
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
                             case ABSENT, CORRELATED, RETURNED, COPY_TARGETS, CHANGE_NOT_SET -> true;

@@ -25,6 +25,7 @@ import org.keelfs.metadata.block.ReplicaScanner;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.history.ChangeHistory;
 import org.keelfs.metadata.membership.HeartbeatServer;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.Roster;
@@ -34,6 +35,7 @@ import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.safemode.RollbackDetector;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.table.HeapTableMemory;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 
 /** A simulated metadata server without a namespace, whose journal is a list that servers share. */
@@ -146,7 +148,14 @@ public final class BlockServer implements EditLog {
         replay();
         epoch = newEpoch;
         rollbackDetector = new RollbackDetector(
-                applyLoop, this, appliedCount, safeMode, blocks.getStampCounter(), updater, heartbeatServer);
+                applyLoop,
+                this,
+                appliedCount,
+                safeMode,
+                new ChangeHistory(blocks.getUndoLog()),
+                blocks.getStampCounter(),
+                updater,
+                heartbeatServer);
         monitor = new RosterMonitor(
                 runtime,
                 configuration,
@@ -156,7 +165,7 @@ public final class BlockServer implements EditLog {
                 liveness,
                 accounting,
                 heartbeatServer,
-                blocks.getStampCounter());
+                rollbackDetector::createAnnouncement);
         monitor.start();
         reportServer.setEditLog(this);
         return this;
@@ -253,7 +262,9 @@ public final class BlockServer implements EditLog {
 
     @Override
     public FeatureVersion getFeatureVersion() {
-        return FeatureVersion.createNewest();
+        FeatureVersion version = new FeatureVersion();
+        version.raiseTo(configuration.get(UpgradeSettings.INITIAL_FEATURE_VERSION));
+        return version;
     }
 
     @Override

@@ -173,50 +173,6 @@ class SafeModeTest {
     }
 
     @Test
-    void detectsRollbackOfRecordsThatIssuedNoStamp() {
-        int backupLength = cluster.journal.size();
-        cluster.active.changeBlocks(_ -> {});
-        cluster.simulation.runFor(ofSeconds(3));
-        cluster.journal.subList(backupLength, cluster.journal.size()).clear();
-
-        BlockServer server = cluster.restartActive();
-        server.changeBlocks(_ -> {});
-        node.reportTo(server);
-        cluster.simulation.runFor(ofSeconds(5));
-
-        assertThat(server.safeMode.getStatus().rollbackEvidence()).contains("transaction " + (backupLength + 1));
-    }
-
-    @Test
-    void detectsRollbackAfterTheLogHasGrownInAReissuedEpoch() {
-        verifyRollbackAfterLogGrowth(false);
-    }
-
-    @Test
-    void detectsRollbackAfterTheLogHasGrownBeforeAFailover() {
-        verifyRollbackAfterLogGrowth(true);
-    }
-
-    private void verifyRollbackAfterLogGrowth(boolean failsOver) {
-        int backupLength = cluster.journal.size();
-        cluster.active.changeBlocks(_ -> {});
-        cluster.simulation.runFor(ofSeconds(3));
-        cluster.journal.subList(backupLength, cluster.journal.size()).clear();
-        BlockServer server =
-                cluster.startServer(cluster.active.machine.getName()).load().promote(cluster.active.getEpoch());
-        server.changeBlocks(_ -> {});
-        server.changeBlocks(_ -> {});
-        if (failsOver) {
-            server = cluster.restartActive();
-        }
-
-        node.reportTo(server);
-        cluster.simulation.runFor(ofSeconds(5));
-
-        assertThat(server.safeMode.getStatus().rollbackEvidence()).contains("transaction " + (backupLength + 1));
-    }
-
-    @Test
     void journalsNoRollbackWhenItsRoundEndsDuringAHandover() {
         int backupLength = cluster.journal.size();
         cluster.active.writeBlock(node);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.keelfs.core.report.proto.ChangePosition;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The namespace id and the highest log position that the node has seen from an active server. The epoch fences deposed
- * servers, and the transaction id exposes a rollback of the metadata. The getters are thread-safe; every other method is
+ * servers, and the last change exposes a rollback of the metadata. The getters are thread-safe; every other method is
  * called on the control loop.
  */
 public final class LogPositionStore {
@@ -71,11 +72,15 @@ public final class LogPositionStore {
 
     public LogPosition getPosition() {
         SavedLogPosition position = current;
-        return LogPosition.newBuilder()
+        LogPosition.Builder result = LogPosition.newBuilder()
                 .setIncarnation(position.getIncarnation())
                 .setEpoch(position.getEpoch())
                 .setCommittedTransactionId(position.getCommittedTransactionId())
-                .build();
+                .setEpochId(position.getEpochId());
+        if (position.getChangeNumber() != 0) {
+            result.setLastChange(getLastChange(position));
+        }
+        return result.build();
     }
 
     public TokenLag getTokenLag() {
@@ -100,6 +105,12 @@ public final class LogPositionStore {
         }
         SavedLogPosition floor =
                 position.getIncarnation() == known.getIncarnation() ? known : SavedLogPosition.getDefaultInstance();
+        ChangePosition lastChange = getLastChange(floor);
+        if (position.hasContinuedChange() && position.getContinuedChange().equals(lastChange)) {
+            lastChange = position.getLastChange();
+        }
+        boolean learnsEpochId = position.getEpoch() > floor.getEpoch()
+                || (position.getEpoch() == floor.getEpoch() && floor.getEpochId() == 0);
         current = known.toBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setNamespaceId(namespaceId)
@@ -107,6 +118,9 @@ public final class LogPositionStore {
                 .setEpoch(Math.max(floor.getEpoch(), position.getEpoch()))
                 .setCommittedTransactionId(
                         Math.max(floor.getCommittedTransactionId(), position.getCommittedTransactionId()))
+                .setEpochId(learnsEpochId ? position.getEpochId() : floor.getEpochId())
+                .setChangeEpochId(lastChange.getEpochId())
+                .setChangeNumber(lastChange.getNumber())
                 .build();
         if (!haveSameEpoch(known, current)) {
             saveIfChanged();
@@ -192,6 +206,13 @@ public final class LogPositionStore {
         List<FenceWaiter> waiters = List.copyOf(fenceWaiters);
         fenceWaiters.clear();
         return waiters;
+    }
+
+    private static ChangePosition getLastChange(SavedLogPosition position) {
+        return ChangePosition.newBuilder()
+                .setEpochId(position.getChangeEpochId())
+                .setNumber(position.getChangeNumber())
+                .build();
     }
 
     private static boolean haveSameEpoch(SavedLogPosition first, SavedLogPosition second) {

@@ -244,9 +244,6 @@ class BlockedStartTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After several elections on an old copy of the journal, the intact journal is taken for a rollback",
-            withExceptions = AssertionError.class)
     void intactJournalLeavesSafeModeAfterSeveralElectionsOnAnOldCopyOfIt() {
         List<SimulatedDisk.Snapshot> oldDisks = createJournalSnapshots();
         createDirectory("/first");

@@ -27,9 +27,16 @@ class RollbackDetectionTest {
         assertThat(staysInSafeMode(cluster)).isEqualTo(lostCount > 0);
     }
 
-    @Test
-    void holdsSafeModeAfterAFailoverWithoutStorageNodes() {
-        assertThat(staysInSafeModeAfterFailover("3")).isTrue();
+    @ParameterizedTest
+    @ValueSource(strings = {"3", "4"})
+    void holdsSafeModeAfterAFailoverWithoutStorageNodes(String featureVersion) {
+        ScriptedCluster cluster = loseTransactions(featureVersion, 1);
+        startWithoutStorageNodes(cluster);
+        cluster.runSeconds(3);
+        cluster.restartServers();
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(staysInSafeMode(cluster)).isTrue();
     }
 
     /** The old journal issues the lost epoch again, and the servers outlast the nodes' silence timeout. */
@@ -48,7 +55,7 @@ class RollbackDetectionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void holdsSafeModeIfAServerFailsAfterItsFirstCommit(boolean losesElection) {
-        ScriptedCluster cluster = loseTransactions("3", losesElection, 1);
+        ScriptedCluster cluster = loseTransactions("4", losesElection, 1);
         startWithoutStorageNodes(cluster);
         SimulatedNode first = cluster.nodes.serverMachines.getFirst();
         cluster.simulation.runUntil(() -> {
@@ -61,9 +68,10 @@ class RollbackDetectionTest {
         assertThat(staysInSafeMode(cluster)).isTrue();
     }
 
-    @Test
-    void holdsSafeModeAfterAnOperatorRecordInAReissuedEpoch() {
-        ScriptedCluster cluster = loseTransactions("3", true, 1);
+    @ParameterizedTest
+    @ValueSource(strings = {"3", "4"})
+    void holdsSafeModeAfterAnOperatorRecordInAReissuedEpoch(String featureVersion) {
+        ScriptedCluster cluster = loseTransactions(featureVersion, true, 1);
         startWithoutStorageNodes(cluster);
         cluster.runSeconds(3);
         cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
@@ -92,18 +100,90 @@ class RollbackDetectionTest {
         assertThat(staysInSafeMode(cluster)).isTrue();
     }
 
+    /** Each server fails right after its promotion, so the old log passes the lost transaction before any record of its own. */
+    @Test
+    void holdsSafeModeAfterManyShortEpochsAndACheckpoint() {
+        ScriptedCluster cluster = loseTransactions("4", true, 1);
+        startWithoutStorageNodes(cluster);
+        for (int electionCount = 0; electionCount < 12; electionCount++) {
+            cluster.simulation.runUntil(() -> cluster.nodes.serverMachines.stream()
+                    .map(cluster.nodes::findServer)
+                    .anyMatch(server -> server != null && server.getInstance().isActive()));
+            cluster.nodes.serverMachines.forEach(SimulatedNode::crash);
+            cluster.nodes.startStoppedNodes();
+        }
+        cluster.runSeconds(3);
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.runSeconds(10);
+        cluster.restartServers();
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(staysInSafeMode(cluster)).isTrue();
+    }
+
+    /** The old journal takes more changes than it has lost, in the reissued epoch, while the only witness is cut off. */
+    @Test
+    void holdsSafeModeWhenTheOnlyWitnessReturnsAfterFurtherChanges() {
+        ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+        cluster.runSeconds(12);
+        cluster.nodes.storageMachines.subList(1, 4).forEach(SimulatedNode::crash);
+        loseTransactions(cluster, true, 1);
+        cluster.simulation.getNetwork().isolate(cluster.getStorageNode(0));
+        assertThat(staysInSafeMode(cluster)).isFalse();
+        for (int index = 0; index < 20; index++) {
+            cluster.call(new ClientRequest.Mkdirs("/other-" + index, 0755, false));
+        }
+        cluster.restartServers();
+        cluster.runSeconds(10);
+
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(staysInSafeMode(cluster)).isTrue();
+    }
+
+    /** The nodes fence by the lost epochs, so the server's orders are obeyed only once it has a higher one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void servesInAHigherEpochIfTheLostEpochsMadeNoChange(int lostEpochCount) throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
+        cluster.writeFile("/file", 3);
+        List<SimulatedDisk.Snapshot> journalDisks = createJournalSnapshots(cluster);
+        for (int index = 0; index < lostEpochCount; index++) {
+            cluster.restartServers();
+            cluster.runSeconds(5);
+        }
+        long lostEpoch = cluster.getStatus().getEpoch();
+        restoreJournalDisks(cluster, journalDisks);
+
+        assertThat(staysInSafeMode(cluster)).isFalse();
+        assertThat(cluster.getStatus().getEpoch()).isEqualTo(lostEpoch + 1);
+    }
+
+    /** Most nodes missed the lost change, and follow the old journal while an operator acts on it. */
+    @Test
+    void intactJournalLeavesSafeModeAfterOperatorActionsOnAnOldCopyOfIt() {
+        ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+        List<SimulatedDisk.Snapshot> oldDisks = createJournalSnapshots(cluster);
+        cluster.nodes.storageMachines.subList(1, 4).forEach(SimulatedNode::crash);
+        cluster.call(new ClientRequest.Mkdirs("/directory", 0755, false));
+        cluster.runSeconds(3);
+        List<SimulatedDisk.Snapshot> intactDisks = createJournalSnapshots(cluster);
+        restoreJournalDisks(cluster, oldDisks);
+        assertThat(staysInSafeMode(cluster)).isTrue();
+        for (int index = 0; index < 3; index++) {
+            cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+            cluster.restartServers();
+            cluster.runSeconds(5);
+        }
+
+        restoreJournalDisks(cluster, intactDisks);
+
+        assertThat(staysInSafeMode(cluster)).isFalse();
+    }
+
     private static void startWithoutStorageNodes(ScriptedCluster cluster) {
         cluster.simulation.getNetwork().partition(cluster.nodes.serverMachines, cluster.nodes.storageMachines);
         cluster.nodes.startStoppedNodes();
-    }
-
-    private static boolean staysInSafeModeAfterFailover(String featureVersion) {
-        ScriptedCluster cluster = loseTransactions(featureVersion, 1);
-        startWithoutStorageNodes(cluster);
-        cluster.runSeconds(3);
-        cluster.restartServers();
-        cluster.simulation.getNetwork().heal();
-        return staysInSafeMode(cluster);
     }
 
     private static ScriptedCluster loseTransactions(String featureVersion, int lostCount) {
@@ -119,9 +199,7 @@ class RollbackDetectionTest {
     }
 
     private static void loseTransactions(ScriptedCluster cluster, boolean losesElection, int lostCount) {
-        List<SimulatedDisk.Snapshot> journalDisks = cluster.nodes.journalMachines.stream()
-                .map(machine -> machine.getDisk().createSnapshot())
-                .toList();
+        List<SimulatedDisk.Snapshot> journalDisks = createJournalSnapshots(cluster);
         if (losesElection) {
             cluster.restartServers();
             cluster.runSeconds(5);
@@ -130,7 +208,16 @@ class RollbackDetectionTest {
             cluster.call(new ClientRequest.Mkdirs("/directory-" + index, 0755, false));
         }
         cluster.runSeconds(3);
+        restoreJournalDisks(cluster, journalDisks);
+    }
 
+    private static List<SimulatedDisk.Snapshot> createJournalSnapshots(ScriptedCluster cluster) {
+        return cluster.nodes.journalMachines.stream()
+                .map(machine -> machine.getDisk().createSnapshot())
+                .toList();
+    }
+
+    private static void restoreJournalDisks(ScriptedCluster cluster, List<SimulatedDisk.Snapshot> journalDisks) {
         cluster.nodes.serverMachines.forEach(SimulatedNode::crash);
         cluster.nodes.journalMachines.forEach(SimulatedNode::crash);
         cluster.nodes.serverMachines.forEach(machine -> machine.getDisk().erase());

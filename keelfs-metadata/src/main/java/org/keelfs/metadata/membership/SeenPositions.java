@@ -1,0 +1,71 @@
+package org.keelfs.metadata.membership;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.ChangePosition;
+import org.keelfs.core.report.proto.LogPosition;
+
+/**
+ * What the storage nodes of one namespace have seen, in the highest incarnation that any has. Immutable.
+ *
+ * @param overall the highest incarnation, epoch and transaction
+ * @param fromOtherEpochs leaves out the positions that this server can have sent in its current epoch; only feature version 3
+ *     needs it
+ * @param epochIds the ids under which the nodes know the epoch of {@code overall}
+ * @param changesByEpochId the last change that a node holds of each epoch; replaced only when it changes
+ */
+public record SeenPositions(
+        LogPosition overall,
+        LogPosition fromOtherEpochs,
+        Set<Long> epochIds,
+        Map<Long, ChangePosition> changesByEpochId) {
+    static final SeenPositions NONE =
+            new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Set.of(), Map.of());
+
+    /** An evicted change returns with its node's next heartbeat. */
+    private static final int MAX_EPOCH_COUNT = 256;
+
+    /** Returns the result of adding one node's {@code position}. */
+    SeenPositions addPosition(LogPosition position, boolean isFromThisEpoch) {
+        if (position.getIncarnation() < overall.getIncarnation()) {
+            return this;
+        }
+        SeenPositions known = position.getIncarnation() > overall.getIncarnation() ? NONE : this;
+        return new SeenPositions(
+                ReportProtocols.mergePositions(overall, position),
+                isFromThisEpoch ? fromOtherEpochs : ReportProtocols.mergePositions(fromOtherEpochs, position),
+                known.addEpochId(position),
+                known.addChange(position.getLastChange()));
+    }
+
+    private Set<Long> addEpochId(LogPosition position) {
+        Set<Long> knownIds = position.getEpoch() > overall.getEpoch() ? Set.of() : epochIds;
+        if (position.getEpoch() < overall.getEpoch()
+                || position.getEpochId() == 0
+                || knownIds.contains(position.getEpochId())
+                || knownIds.size() == MAX_EPOCH_COUNT) {
+            return knownIds;
+        }
+        Set<Long> mergedIds = new HashSet<>(knownIds);
+        mergedIds.add(position.getEpochId());
+        return Collections.unmodifiableSet(mergedIds);
+    }
+
+    private Map<Long, ChangePosition> addChange(ChangePosition change) {
+        ChangePosition known = changesByEpochId.getOrDefault(change.getEpochId(), ChangePosition.getDefaultInstance());
+        if (change.getNumber() <= known.getNumber()) {
+            return changesByEpochId;
+        }
+        SequencedMap<Long, ChangePosition> merged = new LinkedHashMap<>(changesByEpochId);
+        merged.putLast(change.getEpochId(), change);
+        if (merged.size() > MAX_EPOCH_COUNT) {
+            merged.pollFirstEntry();
+        }
+        return Collections.unmodifiableMap(merged);
+    }
+}

@@ -1,0 +1,61 @@
+package org.keelfs.metadata.safemode;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.report.BlockCluster;
+import org.keelfs.metadata.report.BlockServer;
+import org.keelfs.metadata.report.ScriptedNode;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
+
+class Version3RollbackTest {
+    private final BlockCluster cluster =
+            new BlockCluster(1, 3, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
+    private final ScriptedNode node = cluster.nodes.get(0);
+
+    @Test
+    void detectsRollbackOfRecordsThatIssuedNoStamp() {
+        int backupLength = cluster.journal.size();
+        cluster.active.changeBlocks(_ -> {});
+        cluster.simulation.runFor(ofSeconds(3));
+        cluster.journal.subList(backupLength, cluster.journal.size()).clear();
+
+        BlockServer server = cluster.restartActive();
+        server.changeBlocks(_ -> {});
+        node.reportTo(server);
+        cluster.simulation.runFor(ofSeconds(5));
+
+        assertThat(server.safeMode.getStatus().rollbackEvidence()).contains("transaction " + (backupLength + 1));
+    }
+
+    @Test
+    void detectsRollbackAfterTheLogHasGrownInAReissuedEpoch() {
+        verifyRollbackAfterLogGrowth(false);
+    }
+
+    @Test
+    void detectsRollbackAfterTheLogHasGrownBeforeAFailover() {
+        verifyRollbackAfterLogGrowth(true);
+    }
+
+    private void verifyRollbackAfterLogGrowth(boolean failsOver) {
+        int backupLength = cluster.journal.size();
+        cluster.active.changeBlocks(_ -> {});
+        cluster.simulation.runFor(ofSeconds(3));
+        cluster.journal.subList(backupLength, cluster.journal.size()).clear();
+        BlockServer server =
+                cluster.startServer(cluster.active.machine.getName()).load().promote(cluster.active.getEpoch());
+        server.changeBlocks(_ -> {});
+        server.changeBlocks(_ -> {});
+        if (failsOver) {
+            server = cluster.restartActive();
+        }
+
+        node.reportTo(server);
+        cluster.simulation.runFor(ofSeconds(5));
+
+        assertThat(server.safeMode.getStatus().rollbackEvidence()).contains("transaction " + (backupLength + 1));
+    }
+}
