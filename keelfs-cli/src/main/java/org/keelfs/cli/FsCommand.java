@@ -2,10 +2,12 @@ package org.keelfs.cli;
 
 import java.util.concurrent.Callable;
 import org.apache.hadoop.fs.FsShell;
+import org.apache.hadoop.ipc.CallerContext;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.hdfs.rpc.ProfileDeclarations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,7 +50,7 @@ final class FsCommand implements Callable<Integer> {
             }
         }
         org.apache.hadoop.conf.Configuration configuration =
-                ClientConfiguration.createHadoopConfiguration(cluster.loadConfiguration());
+                ClientConfiguration.createSharedPortConfiguration(cluster.loadConfiguration());
         configuration.setInt("dfs.client.failover.max.attempts", MAX_ATTEMPTS);
         configuration.setInt("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
         configuration.setInt("dfs.client.failover.sleep.max.millis", MAX_SLEEP_MILLIS);
@@ -56,11 +58,14 @@ final class FsCommand implements Callable<Integer> {
         FsShell shell = new FsShell(configuration);
         ClassLoader originalLoader = Thread.currentThread().getContextClassLoader();
         Thread.currentThread().setContextClassLoader(new SiteFileLoader(originalLoader, configuration));
+        CallerContext originalContext = CallerContext.getCurrent();
+        CallerContext.setCurrent(new CallerContext.Builder(ProfileDeclarations.SHELL_CALLER_CONTEXT).build());
         try {
             int exitCode = org.apache.hadoop.util.ToolRunner.run(shell, arguments);
             return exitCode < 0 ? ExitCode.USAGE : exitCode;
         } finally {
             Thread.currentThread().setContextClassLoader(originalLoader);
+            CallerContext.setCurrent(originalContext);
             shell.close();
         }
     }

@@ -3,6 +3,7 @@ package org.keelfs.bench.relay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -10,9 +11,11 @@ import java.util.stream.Collectors;
 import org.keelfs.bench.process.ChildGroup;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.PortRange;
+import org.keelfs.cli.config.ClientPorts;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
+import org.keelfs.hdfs.router.RouterSpec;
 
 /**
  * Puts each metadata server of a local cluster behind its own {@link Relay}. The relay takes over the server's
@@ -28,7 +31,9 @@ public final class ServerRelays implements AutoCloseable {
             throws IOException {
         List<NodeAddress> servers = cluster.getConfiguration().get(ClusterSettings.METADATA_SERVERS);
         List<NodeAddress> journalNodes = cluster.getConfiguration().get(ClusterSettings.JOURNAL_NODES);
-        int portsPerServer = Port.METADATA_SERVER_PORT_COUNT + journalNodes.size() * Port.NODE_PORT_COUNT;
+        int clientPortOffset = ClientPorts.getOffset(cluster.getConfiguration());
+        int boundClientPortOffset = Port.METADATA_SERVER_PORT_COUNT + journalNodes.size() * Port.NODE_PORT_COUNT;
+        int portsPerServer = boundClientPortOffset + RouterSpec.CLIENT_PORT_COUNT;
         ports = PortRange.reserve(servers.size() * portsPerServer);
         relays = new ChildGroup<>(
                 Relay.class,
@@ -54,9 +59,18 @@ public final class ServerRelays implements AutoCloseable {
                 }
                 ownJournalNodes.add(relayed);
             }
-            Map<String, String> ownSettings = Map.of(
+            Map<String, String> ownSettings = new HashMap<>(Map.of(
                     ClusterSettings.METADATA_SERVERS.name(), formatAddresses(ownServers),
-                    ClusterSettings.JOURNAL_NODES.name(), formatAddresses(ownJournalNodes));
+                    ClusterSettings.JOURNAL_NODES.name(), formatAddresses(ownJournalNodes)));
+            if (clientPortOffset != 0) {
+                ownSettings.put(ClientPorts.OFFSET.name(), Integer.toString(boundClientPortOffset));
+                for (int index = 0; index < RouterSpec.CLIENT_PORT_COUNT; index++) {
+                    relay.addRoute(
+                            Relay.Peer.CLIENT,
+                            configured.port() + clientPortOffset + index,
+                            bound.port() + boundClientPortOffset + index);
+                }
+            }
             machineNodeNames.apply(serverIndex).forEach(name -> cluster.setNodeSettings(name, ownSettings));
         });
     }

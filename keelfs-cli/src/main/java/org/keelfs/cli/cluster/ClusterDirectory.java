@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelfs.cli.config.AllSettings;
 import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.cli.config.ClientPorts;
 import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
@@ -59,6 +60,8 @@ public final class ClusterDirectory {
                 formatAddresses(basePort, spec.metadataServerCount(), Port.METADATA_SERVER_PORT_COUNT),
                 ClusterSettings.JOURNAL_NODES.name(),
                 formatAddresses(journalPort, spec.journalNodeCount(), Port.NODE_PORT_COUNT),
+                ClientPorts.OFFSET.name(),
+                Integer.toString(spec.getClientPortOffset()),
                 NodeSettings.RACK_FILE.name(),
                 "racks",
                 NodeSettings.WARM_UP_ROUNDS.name(),

@@ -49,6 +49,11 @@ public record ClusterSpec(
     }
 
     int getPortCount() {
+        return getClientPortOffset() + metadataServerCount * Port.METADATA_SERVER_PORT_COUNT;
+    }
+
+    /** The routers' ports for generated configurations follow those of all nodes. */
+    int getClientPortOffset() {
         return metadataServerCount * Port.METADATA_SERVER_PORT_COUNT
                 + (journalNodeCount + storageNodeCount) * Port.NODE_PORT_COUNT;
     }

@@ -9,13 +9,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.text.StringEscapeUtils;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
+import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 
 /** The Hadoop configuration with which any client reaches a cluster and follows its failovers. */
@@ -50,7 +54,8 @@ public final class ClientConfiguration {
     /** As many as {@link #SEND_BUFFER_BYTES} holds. */
     private static final int MAX_PACKET_COUNT = 100;
 
-    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT, DATA_TIMEOUT, RECOVERY_TIMEOUT, WRITE_WINDOW);
+    static final List<ConfigKey<?>> KEYS =
+            List.of(ClientPorts.OFFSET, RPC_TIMEOUT, DATA_TIMEOUT, RECOVERY_TIMEOUT, WRITE_WINDOW);
 
     /**
      * Linux doubles it, so that it holds the client's window. A client that blocks while it sends to a hung
@@ -70,15 +75,22 @@ public final class ClientConfiguration {
 
     private ClientConfiguration() {}
 
-    /** Returns the entries of {@code core-site.xml} and {@code hdfs-site.xml} together. */
+    /** Returns the entries of {@code core-site.xml} and {@code hdfs-site.xml} together, with the shared port, which suits every library. */
     public static Map<String, String> createProperties(Configuration configuration) {
         Map<String, String> properties = new TreeMap<>(createCoreProperties(configuration));
         properties.putAll(createHdfsProperties(configuration));
         return properties;
     }
 
-    /** Returns a Hadoop configuration that holds {@link #createProperties}. */
+    /** Returns the configuration that a Java client reads from the generated files. */
     public static org.apache.hadoop.conf.Configuration createHadoopConfiguration(Configuration configuration) {
+        org.apache.hadoop.conf.Configuration hadoopConfiguration = createSharedPortConfiguration(configuration);
+        createAddresses(configuration, ClientPort.JAVA, null).forEach(hadoopConfiguration::set);
+        return hadoopConfiguration;
+    }
+
+    /** Returns a Hadoop configuration that holds {@link #createProperties}. It also reaches the previous release's routers. */
+    public static org.apache.hadoop.conf.Configuration createSharedPortConfiguration(Configuration configuration) {
         org.apache.hadoop.conf.Configuration hadoopConfiguration = new org.apache.hadoop.conf.Configuration();
         createProperties(configuration).forEach(hadoopConfiguration::set);
         return hadoopConfiguration;
@@ -98,15 +110,42 @@ public final class ClientConfiguration {
         coreProperties.put(RPC_TIMEOUT_VARIABLE, formatMillis(configuration.get(RPC_TIMEOUT)));
         coreProperties.put(RPC_TIMEOUT_KEY, "${" + RPC_TIMEOUT_VARIABLE + "}");
         Map<String, String> hdfsProperties = createHdfsProperties(configuration);
+        hdfsProperties.putAll(createAddresses(configuration, ClientPort.NATIVE, localRouter));
         if (localRouter != null) {
             String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
-            hdfsProperties.put("dfs.namenode.rpc-address." + clusterId + ".local", localRouter.toString());
             hdfsProperties.compute("dfs.ha.namenodes." + clusterId, (_, names) -> "local," + names);
             hdfsProperties.put("dfs.client.failover.random.order." + clusterId, "false");
         }
         Files.createDirectories(directory);
-        writeFile(directory.resolve("core-site.xml"), coreProperties);
-        writeFile(directory.resolve("hdfs-site.xml"), hdfsProperties);
+        writeFile(directory.resolve("core-site.xml"), coreProperties, Map.of());
+        writeFile(
+                directory.resolve("hdfs-site.xml"),
+                hdfsProperties,
+                createAddresses(configuration, ClientPort.JAVA, localRouter));
+    }
+
+    /** Returns the address of {@code port} at each metadata server's router, and at {@code localRouter} if it is not null. */
+    private static Map<String, String> createAddresses(
+            Configuration configuration, ClientPort port, @Nullable NodeAddress localRouter) {
+        String keyPrefix = "dfs.namenode.rpc-address." + configuration.get(ClusterSettings.CLUSTER_ID) + ".";
+        List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
+        int offset = port == ClientPort.SHARED ? 0 : ClientPorts.getOffset(configuration);
+        Map<String, String> addresses = new HashMap<>();
+        for (int index = 0; index < servers.size(); index++) {
+            addresses.put(
+                    keyPrefix + NodeKind.METADATA_SERVER.getNodeName(index),
+                    formatAddress(servers.get(index), offset, port));
+        }
+        if (localRouter != null) {
+            addresses.put(
+                    keyPrefix + "local",
+                    formatAddress(localRouter, ClientPorts.getOffset(configuration, List.of(localRouter)), port));
+        }
+        return addresses;
+    }
+
+    private static String formatAddress(NodeAddress router, int clientPortOffset, ClientPort port) {
+        return router.host() + ":" + RouterSpec.getPortNumber(router.port(), clientPortOffset, port);
     }
 
     private static Map<String, String> createCoreProperties(Configuration configuration) {
@@ -136,12 +175,10 @@ public final class ClientConfiguration {
     private static Map<String, String> createHdfsProperties(Configuration configuration) {
         String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
-        Map<String, String> properties = new HashMap<>();
+        Map<String, String> properties = createAddresses(configuration, ClientPort.SHARED, null);
         List<String> serverNames = new ArrayList<>();
         for (NodeAddress address : servers) {
-            String name = NodeKind.METADATA_SERVER.getNodeName(serverNames.size());
-            serverNames.add(name);
-            properties.put("dfs.namenode.rpc-address." + clusterId + "." + name, address.toString());
+            serverNames.add(NodeKind.METADATA_SERVER.getNodeName(serverNames.size()));
             // A client of hdfs://HOST:PORT/ must also retry the error with which a router answers its ping.
             properties.put(
                     "dfs.client.failover.proxy.provider." + address.host(),
@@ -192,12 +229,26 @@ public final class ClientConfiguration {
         return properties;
     }
 
-    private static void writeFile(Path file, Map<String, String> properties) throws IOException {
+    /**
+     * A property whose entry in {@code javaValues} differs gets both values. Hadoop and Go take a property's last value, and
+     * hdfs-native and libhdfs3 its first, so one directory serves all of them.
+     */
+    private static void writeFile(Path file, Map<String, String> properties, Map<String, String> javaValues)
+            throws IOException {
         StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<configuration>\n");
-        new TreeMap<>(properties)
-                .forEach((name, value) ->
-                        text.append("  <property>\n    <name>%s</name>\n    <value>%s</value>\n  </property>\n"
-                                .formatted(name, org.apache.commons.text.StringEscapeUtils.escapeXml10(value))));
+        new TreeMap<>(properties).forEach((name, value) -> {
+            text.append("  <property>\n    <name>%s</name>\n".formatted(name));
+            List<String> values = Stream.of(value, javaValues.getOrDefault(name, value))
+                    .distinct()
+                    .toList();
+            if (values.size() > 1) {
+                text.append(
+                        "    <!-- Keep both values: Rust and C++ clients read the first, Java and Go the second. -->\n");
+            }
+            values.forEach(
+                    entry -> text.append("    <value>%s</value>\n".formatted(StringEscapeUtils.escapeXml10(entry))));
+            text.append("  </property>\n");
+        });
         Files.writeString(file, text.append("</configuration>\n"));
     }
 

@@ -1,42 +1,17 @@
 package org.keelfs.cli.config;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.IntStream;
-import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
-import org.keelfs.core.net.NodeAddress;
-import org.keelfs.core.net.Port;
 import org.keelfs.metadata.membership.MembershipSettings;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.storage.node.StorageNodeSettings;
 
 /** The rules that relate several settings to each other. A violation throws {@link ConfigurationException}. */
 final class SettingConstraints {
-    private static final int JOURNAL_NODE_PORT_COUNT = Port.PEER.getOffset() + 1;
-
-    private record PortRange(String location, String nodeName, String host, int firstPort, int lastPort) {
-        PortRange(String location, String nodeName, NodeAddress address, int portCount) {
-            this(
-                    location,
-                    nodeName,
-                    address.host().equalsIgnoreCase("localhost")
-                            ? "127.0.0.1"
-                            : address.host().toLowerCase(Locale.ROOT),
-                    address.port(),
-                    address.port() + portCount - 1);
-        }
-
-        String describe() {
-            return nodeName + " (" + firstPort + " to " + lastPort + ")";
-        }
-    }
-
     private SettingConstraints() {}
 
     static void validate(Configuration configuration) {
@@ -47,37 +22,16 @@ final class SettingConstraints {
 
     /** Refuses two nodes that would use the same port of one host. Host names are compared without resolving them. */
     static void validatePorts(Configuration configuration, List<RackFile.Entry> storageNodes) {
-        List<PortRange> ranges = new ArrayList<>();
-        ranges.addAll(listRanges(
-                configuration,
-                ClusterSettings.METADATA_SERVERS,
-                NodeKind.METADATA_SERVER,
-                Port.METADATA_SERVER_PORT_COUNT));
-        ranges.addAll(listRanges(
-                configuration, ClusterSettings.JOURNAL_NODES, NodeKind.JOURNAL_NODE, JOURNAL_NODE_PORT_COUNT));
-        storageNodes.forEach(node -> ranges.add(new PortRange(
-                RackFile.getFile(configuration).toString(), node.name(), node.address(), Port.NODE_PORT_COUNT)));
-        ranges.sort(Comparator.comparing(PortRange::host).thenComparingInt(PortRange::firstPort));
+        List<NodePorts> ranges = NodePorts.listAll(configuration, storageNodes);
+        ranges.sort(Comparator.comparing(NodePorts::host).thenComparingInt(NodePorts::firstPort));
         for (int index = 1; index < ranges.size(); index++) {
-            PortRange lower = ranges.get(index - 1);
-            PortRange upper = ranges.get(index);
+            NodePorts lower = ranges.get(index - 1);
+            NodePorts upper = ranges.get(index);
             if (lower.host().equals(upper.host()) && upper.firstPort() <= lower.lastPort()) {
                 throw new ConfigurationException(upper.location() + ": the ports of " + lower.describe() + " and "
                         + upper.describe() + " overlap on host " + lower.host());
             }
         }
-    }
-
-    private static List<PortRange> listRanges(
-            Configuration configuration, ConfigKey<List<NodeAddress>> key, NodeKind kind, int portCount) {
-        List<NodeAddress> addresses = configuration.find(key).orElse(List.of());
-        return IntStream.range(0, addresses.size())
-                .mapToObj(index -> new PortRange(
-                        configuration.getLocation(key.name()),
-                        kind.getNodeName(index),
-                        addresses.get(index),
-                        portCount))
-                .toList();
     }
 
     private static void requireOrder(

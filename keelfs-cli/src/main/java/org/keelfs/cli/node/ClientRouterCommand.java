@@ -1,8 +1,11 @@
 package org.keelfs.cli.node;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.keelfs.cli.config.ClientPorts;
 import org.keelfs.cli.config.ClusterOptions;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.hdfs.router.RouterSpec;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,11 +21,17 @@ public final class ClientRouterCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions cluster;
 
-    @Option(names = "--port", paramLabel = "N", description = "Default: 8019.")
+    @Option(
+            names = "--port",
+            paramLabel = "N",
+            description = "Default: 8019. The router also takes two ports at client.port-offset above it.")
     private int port = 8019;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return RouterCommand.runRouter(RouterSpec.forClientMachine(cluster.loadConfiguration(), port));
+        Configuration configuration = cluster.loadConfiguration();
+        return RouterCommand.runRouter(RouterSpec.forClientMachine(configuration, port)
+                .withClientPortOffset(
+                        ClientPorts.getOffset(configuration, List.of(RouterSpec.getLoopbackAddress(port)))));
     }
 }

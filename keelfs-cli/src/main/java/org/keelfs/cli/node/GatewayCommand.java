@@ -50,7 +50,7 @@ public final class GatewayCommand implements Callable<Integer> {
         try (SignalLogger _ = new SignalLogger();
                 HttpGateway _ = new HttpGateway(
                         configuration,
-                        ClientConfiguration.createHadoopConfiguration(configuration),
+                        ClientConfiguration.createSharedPortConfiguration(configuration),
                         new InetSocketAddress(host, port),
                         aliases)) {
             new CountDownLatch(1).await();

@@ -27,7 +27,6 @@ import org.keelfs.hdfs.link.RouterListener;
 import org.keelfs.hdfs.namenode.GroupResolver;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.reader.ReaderTracker;
-import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
@@ -118,7 +117,7 @@ public final class MetadataServerCommand extends NodeCommand {
                 new SocketProcessControl(secret, runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));
         frontEnd.complete(rpcServer);
         if (!behindRouter) {
-            RouterCommand.startRouter(RouterSpec.forServer(configuration, context.serverIndex()));
+            RouterCommand.startRouter(RouterCommand.createServerSpec(configuration, context.serverIndex()));
         }
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
         runtime.getWorkerPool("warm-up", 1).execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops)));

@@ -3,6 +3,7 @@ package org.keelfs.cli.node;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.keelfs.cli.config.ClientPorts;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.MonitoringHandler;
@@ -37,7 +38,17 @@ public final class RouterCommand implements Callable<Integer> {
         NodeKind kind = NodeKind.ofName(node.getName()) == NodeKind.METADATA_SERVER
                 ? NodeKind.METADATA_SERVER
                 : NodeKind.ROUTER;
-        return runRouter(RouterSpec.forServer(configuration, kind.parseIndex(node.getName(), configuration)));
+        return runRouter(createServerSpec(configuration, kind.parseIndex(node.getName(), configuration)));
+    }
+
+    static RouterSpec createServerSpec(Configuration configuration, int serverIndex) {
+        int clientPortOffset = ClientPorts.getOffset(configuration);
+        if (clientPortOffset != configuration.get(ClientPorts.OFFSET)) {
+            LOG.info(
+                    "Other nodes have the ports of the default {}, so all clients share one port",
+                    ClientPorts.OFFSET.name());
+        }
+        return RouterSpec.forServer(configuration, serverIndex).withClientPortOffset(clientPortOffset);
     }
 
     /** Runs a router until a signal ends the process. */

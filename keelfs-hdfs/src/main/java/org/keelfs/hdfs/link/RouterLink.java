@@ -19,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.hdfs.rpc.ProfileDeclarations;
 import org.keelfs.hdfs.rpc.RpcHandshake;
 import org.keelfs.metadata.api.proto.LinkChallenge;
 import org.keelfs.metadata.api.proto.LinkHello;
@@ -190,6 +191,7 @@ final class RouterLink extends LinkEndpoint {
                 ? originAddress
                 : InetAddress.getByAddress(request.getClientAddress().toByteArray());
         SessionChannel session = new SessionChannel(channel, this, sessionId, address);
+        session.attr(ProfileDeclarations.CLIENT_PORT).set(request.getClientPort());
         sessionsById.put(sessionId, session);
         session.pipeline().addLast(listener.getSessionInitializer());
         channel.eventLoop().register(session);

@@ -13,7 +13,6 @@ import org.apache.hadoop.thirdparty.protobuf.Empty;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.keelfs.hdfs.rpc.MessageWriter;
-import org.keelfs.hdfs.rpc.ProfileDeclarations;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.StateIds;
@@ -22,7 +21,6 @@ import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.Done;
-import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 
 /** Adds methods to an RPC protocol that decode a call into a {@link ClientRequest} and encode its result. */
 record CallRouter(RpcProtocol protocol, ClientService service) {
@@ -73,7 +71,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
         RpcRequestHeaderProto header = call.getHeader();
         ByteString clientId = header.getClientId();
         ByteBuffer clientIdBuffer = clientId.asReadOnlyByteBuffer();
-        ClientProfile profile = ProfileDeclarations.identifyCaller(ClientPort.SHARED, header);
+        ClientProfile profile = call.identifyCaller();
         return new CallContext(
                 call.getUser(),
                 clientIdBuffer.getLong(),

@@ -195,7 +195,7 @@ final class CallForwarder {
             call.refusalMessage = message;
             if (call.retryCount >= 0 && message.startsWith(AttemptNumbers.FENCED_MESSAGE_PREFIX)) {
                 refuseCall(call, redirects.chooseFencedErrorKind(call, nanoClock.getAsLong()), message);
-            } else if (getSafeModePhase() == SafeModePhase.INDEFINITE) {
+            } else if (getSafeModePhase() == SafeModePhase.INDEFINITE && !call.isInBoundedWait()) {
                 refuseCall(call, kind, message);
             }
         }
@@ -349,6 +349,9 @@ final class CallForwarder {
     }
 
     private boolean hasExpired(RoutedCall call, long nowNanos) {
+        if (call.isInBoundedWait()) {
+            return activeIndex == NONE && nowNanos - call.holdStartNanos >= MAX_HOLD.toNanos();
+        }
         return nowNanos - call.arrivalNanos >= MAX_HOLD.minus(CHECK_INTERVAL).toNanos()
                 || (call.refusalMessage != null
                         && getSafeModePhase() == SafeModePhase.OFF

@@ -35,6 +35,7 @@ import org.keelfs.hdfs.rpc.RpcHandshake;
 import org.keelfs.hdfs.rpc.RpcLimits;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.proto.OpenSession;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     private static final Duration CLOSE_DELAY = Duration.ofMillis(500);
 
     private final Channel channel;
+    private final ClientPort port;
     private final RouterThread thread;
     private final RpcLimits limits;
     private final RpcHandshake handshake;
@@ -69,7 +71,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     private int awaitedWriteCount;
     private long awaitedWriteStartNanos;
 
-    ClientConnection(Channel channel, RouterThread thread, RpcLimits limits) {
+    ClientConnection(Channel channel, ClientPort port, RouterThread thread, RpcLimits limits) {
+        this.port = port;
         this.channel = channel;
         this.thread = thread;
         this.limits = limits;
@@ -245,6 +248,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         return thread.addSession(
                 this,
                 OpenSession.newBuilder()
+                        .setClientPort(port)
                         .setUser(caller.user())
                         .setClientAddress(ByteString.copyFrom(address))
                         .build());

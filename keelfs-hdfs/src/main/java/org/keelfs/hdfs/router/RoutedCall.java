@@ -4,6 +4,7 @@ import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.metadata.api.AttemptNumbers;
 
 /** A call that the router has read and not yet answered. Only {@link CallForwarder} changes it. */
 final class RoutedCall {
@@ -74,6 +75,11 @@ final class RoutedCall {
     /** Returns whether a Java client that pings will retry the call after a retryable error. */
     boolean isRetriedByClient() {
         return retryCount >= 0 && (kind == Kind.QUERY || kind == Kind.CHANGE);
+    }
+
+    /** Returns whether the server has last refused the call for a time that it limits itself, as it does for Java's reads. */
+    boolean isInBoundedWait() {
+        return refusalMessage != null && refusalMessage.startsWith(AttemptNumbers.BOUNDED_WAIT_MESSAGE_PREFIX);
     }
 
     boolean isInFlight() {

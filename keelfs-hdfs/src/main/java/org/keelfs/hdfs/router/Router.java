@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -28,10 +29,11 @@ import org.keelfs.hdfs.rpc.ConnectionGate;
 import org.keelfs.hdfs.rpc.RpcLimits;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.hdfs.rpc.Sockets;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A router's listener and threads. Thread-safe. */
+/** A router's listeners and threads. Thread-safe. */
 public final class Router implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     /** Lets busy clients move before their connections close. */
@@ -57,13 +59,13 @@ public final class Router implements AutoCloseable {
     private final Map<EventLoop, RouterThread> threadsByEventLoop = new HashMap<>();
     private final ConnectionGate gate;
     private final RpcLimits limits;
-    private final Channel listener;
+    private final Map<ClientPort, Channel> listeners = new EnumMap<>(ClientPort.class);
     private volatile @Nullable Consumer<Channel> httpInitializer;
 
     /**
-     * Binds the address of {@code spec}, and starts connecting to the metadata servers.
+     * Binds the ports of {@code spec}, and starts connecting to the metadata servers.
      *
-     * @throws IOException if the port cannot be bound
+     * @throws IOException if a port cannot be bound
      */
     public Router(RouterSpec spec) throws IOException {
         this.spec = spec;
@@ -76,15 +78,23 @@ public final class Router implements AutoCloseable {
             EventLoop eventLoop = (EventLoop) executor;
             threadsByEventLoop.put(eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index));
         }
-        listener = Sockets.listen(listenerEventLoops, eventLoops, spec.address(), this::acceptConnection);
-        // A client that reconnects while a dead process's listener closes can lose its SYN, and then waits for a
-        // second.
-        DescriptorTable.closeFirstOnExit(listener);
+        try {
+            if (spec.clientPortOffset() != 0) {
+                listen(ClientPort.JAVA);
+                listen(ClientPort.NATIVE);
+            }
+            // The other routers take this port as the sign that the router has started.
+            listen(ClientPort.SHARED);
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
         threadsByEventLoop.values().forEach(RouterThread::start);
     }
 
     public InetSocketAddress getAddress() {
-        return (InetSocketAddress) listener.localAddress();
+        return (InetSocketAddress)
+                Objects.requireNonNull(listeners.get(ClientPort.SHARED)).localAddress();
     }
 
     /** From now on, {@code initializer} adds the handlers of each admitted connection that starts with an HTTP request. */
@@ -128,7 +138,7 @@ public final class Router implements AutoCloseable {
             // The other router may have just started. A Go client that could not connect to it still skips its address.
             Thread.sleep(RedirectPolicy.GO_REDIRECT_DELAY);
         }
-        listener.close().awaitUninterruptibly();
+        listeners.values().stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
         if (gate.getConnections().isEmpty()) {
             return;
         }
@@ -159,6 +169,27 @@ public final class Router implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     }
 
+    private void listen(ClientPort port) throws IOException {
+        InetSocketAddress address = port == ClientPort.SHARED
+                ? spec.address()
+                : new InetSocketAddress(
+                        spec.address().getAddress(),
+                        RouterSpec.getPortNumber(spec.address().getPort(), spec.clientPortOffset(), port));
+        Channel listener;
+        try {
+            listener =
+                    Sockets.listen(listenerEventLoops, eventLoops, address, channel -> acceptConnection(channel, port));
+        } catch (IOException e) {
+            throw port == ClientPort.SHARED
+                    ? e
+                    : new IOException(e.getMessage() + "; the key 'client.port-offset' moves this port", e);
+        }
+        // A client that reconnects while a dead process's listener closes can lose its SYN, and then waits for a
+        // second.
+        DescriptorTable.closeFirstOnExit(listener);
+        listeners.put(port, listener);
+    }
+
     /** Keeps serving while the clients have no other address that accepts connections. */
     private void waitForPeerRouter() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + MAX_PEER_WAIT.toNanos();
@@ -186,7 +217,7 @@ public final class Router implements AutoCloseable {
                         .join());
     }
 
-    private void acceptConnection(Channel channel) {
+    private void acceptConnection(Channel channel, ClientPort port) {
         // Go takes the end of this stream for the end of the file that it reads. So a close, also by this process's
         // death, is a reset.
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
@@ -196,7 +227,7 @@ public final class Router implements AutoCloseable {
             if (initializer != null) {
                 channel.pipeline().addLast(new HttpDetector(initializer));
             }
-            channel.pipeline().addLast(new ClientConnection(channel, thread, limits));
+            channel.pipeline().addLast(new ClientConnection(channel, port, thread, limits));
         }
     }
 }

@@ -10,19 +10,42 @@ import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
 import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 
 /**
  * Where a router runs.
  *
  * @param ownServerIndex the server at whose address it listens, or {@link ServerSelector#NONE} on a client's machine
  * @param secret lets it state its clients' addresses; without it, the servers take the router's address for theirs
+ * @param clientPortOffset the distance from {@code address} to the ports of the generated configuration, or 0 for none
  */
 public record RouterSpec(
         Configuration configuration,
         InetSocketAddress address,
         int ownServerIndex,
         @Nullable ClusterSecret secret,
-        int threadCount) {
+        int threadCount,
+        int clientPortOffset) {
+    /** One port for Java, and the next for the other libraries. */
+    public static final int CLIENT_PORT_COUNT = 2;
+
+    /** Creates a router that has only the shared port. */
+    public RouterSpec(
+            Configuration configuration,
+            InetSocketAddress address,
+            int ownServerIndex,
+            @Nullable ClusterSecret secret,
+            int threadCount) {
+        this(configuration, address, ownServerIndex, secret, threadCount, 0);
+    }
+
+    /** Returns the number of {@code clientPort} for the router whose shared port is {@code sharedPort}. */
+    public static int getPortNumber(int sharedPort, int clientPortOffset, ClientPort clientPort) {
+        return clientPortOffset == 0 || clientPort == ClientPort.SHARED
+                ? sharedPort
+                : sharedPort + clientPortOffset + (clientPort == ClientPort.JAVA ? 0 : 1);
+    }
+
     /** Returns the router that takes the Hadoop RPC port of the metadata server with {@code serverIndex}. */
     public static RouterSpec forServer(Configuration configuration, int serverIndex) {
         return new RouterSpec(
@@ -48,6 +71,10 @@ public record RouterSpec(
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException("invalid router port: " + e.getMessage(), e);
         }
+    }
+
+    public RouterSpec withClientPortOffset(int offset) {
+        return new RouterSpec(configuration, address, ownServerIndex, secret, threadCount, offset);
     }
 
     public boolean isOnClientMachine() {

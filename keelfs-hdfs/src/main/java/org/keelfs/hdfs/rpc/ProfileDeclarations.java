@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.rpc;
 
+import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ public final class ProfileDeclarations {
 
     /** The caller context that declares {@link ClientProfile#CONFIGURED_JAVA}. */
     public static final String SHELL_CALLER_CONTEXT = "keelfs-fs";
+
+    /** The router port of a server's channel. A channel without it counts as one of the shared port. */
+    public static final AttributeKey<ClientPort> CLIENT_PORT = AttributeKey.valueOf("keelfs.client-port");
 
     private static final int CLIENT_ID_BYTES = 16;
 

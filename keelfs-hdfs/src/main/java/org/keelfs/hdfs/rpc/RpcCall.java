@@ -8,6 +8,7 @@ import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.Rpc
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.ClientProfile;
 
 /** One call in flight. Thread-safe. Complete it exactly once, with {@code respond} or {@code fail}. */
 public final class RpcCall {
@@ -43,6 +44,10 @@ public final class RpcCall {
     /** Returns the client's IP address as text. */
     public String getClientHost() {
         return connection.getClientHost();
+    }
+
+    public ClientProfile identifyCaller() {
+        return ProfileDeclarations.identifyCaller(connection.getClientPort(), header);
     }
 
     /** Returns an id of the call's connection that is positive, and unique in this process. */

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,6 +29,7 @@ import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +78,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
     private final long sessionId = LAST_SESSION_ID.incrementAndGet();
     private final Channel channel;
     private final String clientHost;
+    private final ClientPort clientPort;
     private final Map<String, RpcProtocol> protocols;
     private final RpcLimits limits;
     private final RpcStatistics.Counters counters;
@@ -114,6 +117,8 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         this.counters = counters;
         this.channel = channel;
         this.clientHost = clientHost;
+        clientPort = Objects.requireNonNullElse(
+                channel.attr(ProfileDeclarations.CLIENT_PORT).get(), ClientPort.SHARED);
         this.protocols = protocols;
         this.limits = limits;
         this.scheduler = scheduler;
@@ -149,6 +154,10 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
 
     String getClientHost() {
         return clientHost;
+    }
+
+    ClientPort getClientPort() {
+        return clientPort;
     }
 
     boolean isInEventLoop() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.hdfs.router.RoutedCall.Kind;
 import org.keelfs.hdfs.rpc.RpcCall;
@@ -95,6 +96,26 @@ class CallForwarderTest {
 
         assertThat(refusals).containsExactly(new Refusal(1, ErrorKind.RETRIABLE, "safe mode"));
         assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OFF", "REPORTING", "INDEFINITE"})
+    void repeatsAWaitingReadUntilTheServerAnswersOrNoneIsActive(SafeModePhase phase) {
+        announceActive(0, 1, phase);
+        RoutedCall read = addCall(1, 0, Kind.QUERY);
+
+        while (nowNanos < Duration.ofSeconds(55).toNanos()) {
+            assertThat(read.isInFlight()).isTrue();
+            forwarder.handleRefusal(read, ErrorKind.RETRIABLE, AttemptNumbers.BOUNDED_WAIT_MESSAGE_PREFIX);
+            advanceTime(CallForwarder.CHECK_INTERVAL);
+        }
+        announceRole(1, Role.CANDIDATE);
+        forwarder.updateServer(0, null);
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(refusals).isEmpty();
+
+        advanceTime(CallForwarder.MAX_HOLD);
+        assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.STANDBY);
     }
 
     @Test

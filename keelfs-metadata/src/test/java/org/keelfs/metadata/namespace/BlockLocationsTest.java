@@ -115,7 +115,6 @@ class BlockLocationsTest extends NamespaceFixture {
                 .allMatch(block -> block.nodes().getFirst().host().equals("host-1"));
 
         CompletableFuture<Object> truncation = submit(new Truncate("/f", 69 * BLOCK_SIZE, WRITER));
-        cluster.prefixCopies.remove().accept(new int[] {0, 1, 2});
         assertThat(truncation).isCompletedWithValue(true);
         assertThat(call(remoteContext, open).blocks()).hasSize(69);
 
@@ -234,7 +233,6 @@ class BlockLocationsTest extends NamespaceFixture {
 
     private void truncateSecondBlock() {
         CompletableFuture<Object> truncation = submit(new Truncate("/f", BLOCK_SIZE + 1, WRITER));
-        cluster.prefixCopies.remove().accept(new int[] {0, 1, 2});
         assertThat(truncation).isCompletedWithValue(true);
     }
 

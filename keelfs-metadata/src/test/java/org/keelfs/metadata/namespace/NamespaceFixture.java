@@ -40,6 +40,7 @@ abstract class NamespaceFixture {
     static final String SUPERUSER = "root";
     static final String WRITER = "writer";
     static final long BLOCK_SIZE = 1024;
+    static final int PARTIAL_OPEN_CAPACITY = 16;
     static final int RETRY_CACHE_CAPACITY = 200;
 
     final Simulation simulation = new Simulation(1);
@@ -67,6 +68,7 @@ abstract class NamespaceFixture {
                 .with(NamespaceSettings.MAX_BLOCKS_PER_FILE, maxBlockCount)
                 .with(NamespaceSettings.TRASH_RETENTION, "12m")
                 .with(NamespaceSettings.LISTING_PAGE_SIZE, 3)
+                .with(NamespaceSettings.PARTIAL_OPEN_CAPACITY, PARTIAL_OPEN_CAPACITY)
                 .with(NamespaceSettings.RETRY_CACHE_CAPACITY, RETRY_CACHE_CAPACITY);
         BlockTokens tokens = new BlockTokens(new ClusterSecret("0123456789abcdef"), runtime.getClock(), configuration);
         service = new NamespaceService(

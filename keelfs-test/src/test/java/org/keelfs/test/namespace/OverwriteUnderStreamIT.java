@@ -12,12 +12,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -44,6 +48,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.reference.client.ClientDriver;
 import org.keelfs.reference.client.ClientKind;
 import org.keelfs.reference.client.ClientSession;
@@ -62,6 +67,7 @@ class OverwriteUnderStreamIT {
         NOTHING,
         SAME_CLIENT_OPENS_NEW_FILE,
         FAILOVER,
+        FAILOVER_AND_SAME_CLIENT_OPENS_NEW_FILE,
         TOKENS_EXPIRE
     }
 
@@ -93,6 +99,33 @@ class OverwriteUnderStreamIT {
     void streamWithShortPrefetchNeverReturnsBytesOfTheNewFile(InterveningEvent event) throws IOException {
         Path path = new Path("/short-prefetch-" + event);
         overwriteUnderStream(createShortPrefetchFileSystem(), path, event);
+    }
+
+    @Test
+    void streamThatOverridesTheGeneratedPrefetchSizeReadsOneFile() throws IOException {
+        overwriteUnderStream(
+                createShortPrefetchFileSystem(createConfiguration(3)),
+                new Path("/overridden-prefetch"),
+                InterveningEvent.SAME_CLIENT_OPENS_NEW_FILE);
+    }
+
+    @Test
+    void generatedConfigurationGetsExactRangesOfDefaultPrefetchLength() throws IOException {
+        Path path = new Path("/exact");
+        try (FileSystem fileSystem = createFileSystem(3);
+                FileSystem sharedPortFileSystem = createShortPrefetchFileSystem()) {
+            fileSystem.create(path).close();
+
+            assertThat(fileSystem.getFileBlockLocations(path, 0, 640 << 20)).isEmpty();
+            assertThat(sharedPortFileSystem.getFileBlockLocations(path, 0, 640 << 20))
+                    .as("the sentinel of a stream's open")
+                    .hasSize(1);
+            for (byte content : new byte[] {OLD_BYTE, NEW_BYTE}) {
+                writeFile(fileSystem, path, content);
+                assertThat(fileSystem.getFileBlockLocations(path, 0, 10 * BLOCK_BYTES))
+                        .hasSize(10);
+            }
+        }
     }
 
     @Test
@@ -314,6 +347,10 @@ class OverwriteUnderStreamIT {
                     case NOTHING -> {}
                     case SAME_CLIENT_OPENS_NEW_FILE -> fileSystem.open(path).close();
                     case FAILOVER -> cluster.restart(cluster.getActiveServerName());
+                    case FAILOVER_AND_SAME_CLIENT_OPENS_NEW_FILE -> {
+                        cluster.restart(cluster.getActiveServerName());
+                        fileSystem.open(path).close();
+                    }
                     case TOKENS_EXPIRE -> invalidateTokens(stream);
                 }
                 assertFinishesOnOldBytesOrFails(stream);
@@ -525,7 +562,7 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
-    void streamReadsReportedBlocksAndRetriesUnreportedOnes() throws IOException {
+    void streamReadsReportedBlocksAndRetriesUnreportedOnes() throws Exception {
         Path path = new Path("/retried");
         try (FileSystem fileSystem = createFileSystem(1)) {
             PartlyReportedFile file = writeFileWithUnreportedBlock(fileSystem, path);
@@ -534,16 +571,30 @@ class OverwriteUnderStreamIT {
             try (FileSystem singleRetryFileSystem = FileSystem.newInstance(configuration);
                     FSDataInputStream failingStream = singleRetryFileSystem.open(path);
                     FSDataInputStream stream = fileSystem.open(path);
-                    FSDataInputStream positionalStream = fileSystem.open(path)) {
+                    FSDataInputStream positionalStream = fileSystem.open(path);
+                    FileSystem defaultFileSystem = FileSystem.newInstance(
+                            URI.create("hdfs://"
+                                    + cluster.getConfiguration()
+                                            .get(ClusterSettings.METADATA_SERVERS)
+                                            .getFirst()),
+                            new Configuration());
+                    FSDataInputStream defaultStream = defaultFileSystem.open(path)) {
+                FutureTask<byte[]> defaultRead = new FutureTask<>(defaultStream::readAllBytes);
+                Thread.ofPlatform().daemon().start(defaultRead);
                 stream.seek(file.laterReportedOffset());
                 assertThat(stream.readNBytes(BLOCK_BYTES)).containsOnly(OLD_BYTE);
                 assertThatExceptionOfType(RemoteException.class)
                         .isThrownBy(failingStream::readAllBytes)
                         .extracting(RemoteException::getClassName)
                         .isEqualTo(RetriableException.class.getName());
+                // A router passes other refusals on after 5 s, and this client retries none. Its stream makes two
+                // requests.
+                assertThatExceptionOfType(TimeoutException.class)
+                        .isThrownBy(() -> defaultRead.get(12, TimeUnit.SECONDS));
 
                 cluster.startAll();
 
+                assertThat(defaultRead.get()).hasSize(FILE_BYTES).containsOnly(OLD_BYTE);
                 stream.seek(0);
                 assertThat(stream.readAllBytes()).hasSize(FILE_BYTES).containsOnly(OLD_BYTE);
                 byte[] contents = new byte[FILE_BYTES];
@@ -676,6 +727,16 @@ class OverwriteUnderStreamIT {
 
     private static FileSystem createShortPrefetchFileSystem() throws IOException {
         Configuration configuration = createConfiguration(3);
+        // A client with Hadoop's default prefetch size has no generated configuration, and so uses the shared port.
+        ClientConfiguration.createProperties(cluster.getConfiguration()).forEach((key, value) -> {
+            if (key.startsWith("dfs.namenode.rpc-address.")) {
+                configuration.set(key, value);
+            }
+        });
+        return createShortPrefetchFileSystem(configuration);
+    }
+
+    private static FileSystem createShortPrefetchFileSystem(Configuration configuration) throws IOException {
         configuration.unset("dfs.client.read.prefetch.size");
         configuration.unset("dfs.client.max.block.acquire.failures");
         return FileSystem.newInstance(configuration);
