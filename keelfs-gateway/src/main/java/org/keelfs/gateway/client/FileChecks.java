@@ -1,5 +1,6 @@
 package org.keelfs.gateway.client;
 
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import org.apache.hadoop.fs.Path;
@@ -8,7 +9,7 @@ import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a missing or inaccessible file into the error that an open of it would get. */
+/** Turns a missing or inaccessible file into the error that a transfer would get. */
 public final class FileChecks {
     private FileChecks() {}
 
@@ -25,13 +26,20 @@ public final class FileChecks {
         return requireFound(path, client.getFileInfo(path.toString()));
     }
 
-    /** Returns the status of {@code path}, if it is a file on which the user may perform {@code action}. */
-    public static HdfsFileStatus checkFile(DFSClient client, Path path, FsAction action) throws IOException {
+    /** Returns the status of {@code path}, if it is a file that the user may read. */
+    public static HdfsFileStatus checkReadable(DFSClient client, Path path) throws IOException {
         HdfsFileStatus status = getStatus(client, path);
         if (status.isDirectory()) {
             throw new FileNotFoundException("Path is not a file: " + path);
         }
-        client.checkAccess(path.toString(), action);
+        client.checkAccess(path.toString(), FsAction.READ);
         return status;
+    }
+
+    public static void checkAppendable(DFSClient client, Path path) throws IOException {
+        if (getStatus(client, path).isDirectory()) {
+            throw new FileAlreadyExistsException("Cannot append to the directory " + path);
+        }
+        client.checkAccess(path.toString(), FsAction.WRITE);
     }
 }

@@ -1,5 +1,7 @@
 package org.keelfs.gateway.transfer;
 
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.util.BufferUtil;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.util.List;
@@ -43,7 +45,7 @@ public final class DownloadResponses {
     }
 
     /** Returns whether {@code If-Match} or {@code If-None-Match} is false, in which case {@code response} is complete. */
-    public static boolean answerFailedPrecondition(Request request, Response response, Download download) {
+    public static boolean answerFailedPrecondition(Request request, Response response, Download download) throws IOException {
         HttpFields headers = request.getHeaders();
         String tag = download.getEntityTag();
         if (headers.contains(HttpHeader.IF_MATCH) && !containsTag(headers, HttpHeader.IF_MATCH, tag)) {
@@ -55,6 +57,10 @@ public final class DownloadResponses {
             return false;
         }
         response.getHeaders().put(HttpHeader.ETAG, tag);
+        if (response.getStatus() == HttpStatus.NOT_MODIFIED_304) {
+            // Jetty would otherwise state a length of 0, which a cache would take for the file's.
+            Content.Sink.write(response, false, BufferUtil.EMPTY_BUFFER);
+        }
         return true;
     }
 

@@ -58,7 +58,7 @@ final class WebHdfsTransfers {
     static void appendToFile(Exchange exchange) throws IOException {
         runStep(
                 exchange,
-                () -> checkFile(exchange, FsAction.WRITE),
+                () -> FileChecks.checkAppendable(exchange.fileSystem().getClient(), exchange.path()),
                 () -> Uploads.appendToFile(
                         exchange.client(),
                         exchange.path(),
@@ -73,7 +73,7 @@ final class WebHdfsTransfers {
                 exchange,
                 () -> {
                     // The status of an open file can have less than its length.
-                    if (offset > checkFile(exchange, FsAction.READ).getLen()
+                    if (offset > checkReadable(exchange).getLen()
                             && !exchange.request().getHeaders().contains(HttpHeader.IF_MATCH)) {
                         try (Download download = exchange.openDownload()) {
                             checkOffset(exchange, download, offset);
@@ -86,7 +86,7 @@ final class WebHdfsTransfers {
     static void sendChecksum(Exchange exchange) throws IOException {
         runStep(
                 exchange,
-                () -> checkFile(exchange, FsAction.READ),
+                () -> checkReadable(exchange),
                 () -> sendValue(
                         exchange.response(),
                         "FileChecksum",
@@ -134,8 +134,8 @@ final class WebHdfsTransfers {
         return UrlText.escapeNonAscii(HttpURI.build(uri).query(query).asString());
     }
 
-    private static HdfsFileStatus checkFile(Exchange exchange, FsAction action) throws IOException {
-        return FileChecks.checkFile(exchange.fileSystem().getClient(), exchange.path(), action);
+    private static HdfsFileStatus checkReadable(Exchange exchange) throws IOException {
+        return FileChecks.checkReadable(exchange.fileSystem().getClient(), exchange.path());
     }
 
     private static void sendRange(Exchange exchange, long offset, long length) throws IOException {

@@ -53,6 +53,7 @@ abstract class ConditionalDownloadCases {
         assertThat(response.statusCode()).isEqualTo(expectedStatus);
         assertThat(response.body()).isEqualTo(expectedBody);
         assertThat(getTag(response)).isEqualTo(tag);
+        assertThat(response.headers().firstValue("Content-Length").isEmpty()).isEqualTo(expectedStatus == 304);
     }
 
     @ParameterizedTest

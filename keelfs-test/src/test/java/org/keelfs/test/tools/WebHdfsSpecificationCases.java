@@ -79,6 +79,7 @@ abstract class WebHdfsSpecificationCases {
             GET    | @/file?op=OPEN&buffersize=0             | 400 | IllegalArgumentException
             GET    | @/absent?op=GETFILECHECKSUM             | 404 | FileNotFoundException
             POST   | @/absent?op=APPEND                      | 404 | FileNotFoundException
+            POST   | @/directory?op=APPEND                   | 403 | FileAlreadyExistsException
             POST   | /public?op=APPEND                       | 403 | AccessControlException
             POST   | @/file?op=TRUNCATE                      | 400 | IllegalArgumentException
             PUT    | @/new?op=CREATE&blocksize=0             | 400 | IllegalArgumentException
