@@ -1,8 +1,8 @@
 package org.keelfs.gateway.client;
 
-import org.apache.hadoop.fs.FileAlreadyExistsException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.hdfs.DFSClient;

@@ -1,7 +1,5 @@
 package org.keelfs.gateway.transfer;
 
-import org.eclipse.jetty.io.Content;
-import org.eclipse.jetty.util.BufferUtil;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.util.List;
@@ -10,8 +8,10 @@ import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
 
 /** Answers a GET or HEAD of a file, with the preconditions and ranges of RFC 9110. */
 public final class DownloadResponses {
@@ -45,7 +45,8 @@ public final class DownloadResponses {
     }
 
     /** Returns whether {@code If-Match} or {@code If-None-Match} is false, in which case {@code response} is complete. */
-    public static boolean answerFailedPrecondition(Request request, Response response, Download download) throws IOException {
+    public static boolean answerFailedPrecondition(Request request, Response response, Download download)
+            throws IOException {
         HttpFields headers = request.getHeaders();
         String tag = download.getEntityTag();
         if (headers.contains(HttpHeader.IF_MATCH) && !containsTag(headers, HttpHeader.IF_MATCH, tag)) {

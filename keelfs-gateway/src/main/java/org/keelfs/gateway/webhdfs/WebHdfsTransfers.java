@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.hadoop.fs.CreateFlag;
-import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.eclipse.jetty.http.HttpHeader;

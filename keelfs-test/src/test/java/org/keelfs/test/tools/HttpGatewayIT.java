@@ -36,7 +36,6 @@ import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
@@ -541,31 +540,22 @@ class HttpGatewayIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An HTTP truncate that waits for a storage node takes effect after its client has disconnected",
-            withExceptions = AssertionError.class)
-    void truncateThatWaitsForAStorageNodeIsCancelledByADisconnect() throws IOException {
-        Path file = new Path("/user/ana/cancelled/truncated");
-        try (OutputStream output = webHdfs.create(file)) {
-            output.write(new byte[1000]);
+    void truncateWaitsForNoStorageNode() throws Exception {
+        Path file = writeOldFile("/user/ana/truncated");
+        try (OutputStream output = webHdfs.append(file)) {
+            output.write(new byte[999]);
         }
-        cluster.pause("storage-0");
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
-            socket.getOutputStream().write(formatUpload("POST", file, "TRUNCATE&newlength=777", 0, ""));
-            await().atMost(TIMEOUT).ignoreExceptions().until(() -> {
-                try (Stream<java.nio.file.Path> files = Files.walk(directory.resolve("cluster"))) {
-                    return files.anyMatch(replica -> replica.toString().endsWith("_777.finalized"));
-                }
-            });
+        cluster.pause("storage-0", "storage-1", "storage-2");
+        try {
+            assertThat(sendRequest("POST", "/webhdfs/v1" + file + "?op=TRUNCATE&newlength=777&user.name=ana")
+                            .body())
+                    .isEqualTo("{\"boolean\":true}");
+            assertThat(hdfs.getFileStatus(file).getLen()).isEqualTo(777);
         } finally {
-            cluster.resume("storage-0");
+            cluster.resume("storage-0", "storage-1", "storage-2");
         }
-
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (System.nanoTime() - deadlineNanos < 0) {
-            assertThat(hdfs.getFileStatus(file).getLen()).isEqualTo(1000);
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
-        }
+        assertThat(sendGet("/files" + file + "?user.name=ana", "Accept", "*/*").body())
+                .hasSize(777);
     }
 
     @Test
