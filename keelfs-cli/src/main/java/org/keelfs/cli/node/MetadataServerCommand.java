@@ -24,14 +24,14 @@ import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.supervision.SocketProcessControl;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.link.RouterListener;
+import org.keelfs.hdfs.member.DataPortMembers;
+import org.keelfs.hdfs.member.FirstMemberSelector;
 import org.keelfs.hdfs.namenode.GroupResolver;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.reader.ReaderTracker;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
-import org.keelfs.hdfs.transfer.FirstMemberSelector;
-import org.keelfs.hdfs.transfer.OpenBlockLocator;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.block.ReportWarmUp;
 import org.keelfs.metadata.checkpoint.CheckpointWarmUp;
@@ -77,19 +77,20 @@ public final class MetadataServerCommand extends NodeCommand {
         }
         CompletableFuture<RpcServer> frontEnd = new CompletableFuture<>();
         ClusterSecret secret = ClusterSecret.load(configuration);
+        BlockTokens tokens = new BlockTokens(secret, runtime.getClock(), configuration);
         ServerContext context = new ServerContext(
                 runtime,
                 configuration,
                 NodeKind.METADATA_SERVER.parseIndex(name, configuration),
                 NodeSettings.getDirectory(configuration, name),
-                new BlockTokens(secret, runtime.getClock(), configuration));
+                tokens,
+                new DataPortMembers(tokens));
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::failPendingCalls));
         GroupResolver groups = new GroupResolver(configuration);
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
-                        new ReaderTracker(new OpenBlockLocator(
-                                new FirstMemberSelector(server.getClientService()), context.tokens())),
+                        new ReaderTracker(new FirstMemberSelector(server.getClientService())),
                         configuration,
                         NodeSettings.getDirectory(configuration, name),
                         getHeldDirectoryPath(runtime)),

@@ -14,7 +14,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.transfer.ReplicaAccess;
-import org.keelfs.hdfs.transfer.VisibleLengths;
+import org.keelfs.metadata.namespace.location.VisibleLengths;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
 

@@ -15,18 +15,18 @@ import org.keelfs.storage.replica.ChecksumFormat.Algorithm;
 import org.keelfs.storage.replica.ReplicaException;
 
 /** The protocol's constants and conversions. A request is a u16 version, a u8 operation and a delimited message. */
-final class WireFormat {
+public final class WireFormat {
     static final int VERSION = 28;
     static final int WRITE_BLOCK = 80;
     static final int READ_BLOCK = 81;
     static final int BLOCK_CHECKSUM = 85;
-    static final int TRANSFER_BLOCK = 86;
+    public static final int TRANSFER_BLOCK = 86;
 
     /** KeelFS's own operation, without a message: see {@link PeerMonitor}. */
     static final int PROBE = 127;
 
     /** KeelFS's own operation, whose message is an ExtendedBlockProto: see {@link MemberLength}. */
-    static final int MEMBER_LENGTH = 126;
+    public static final int MEMBER_LENGTH = 126;
 
     /** The empty field makes it five bytes long; rclone reads that many before it decodes the length. */
     static final BlockOpResponseProto SUCCESS = BlockOpResponseProto.newBuilder()
@@ -36,7 +36,7 @@ final class WireFormat {
 
     private WireFormat() {}
 
-    static ByteBuffer encodeRequest(int operation, MessageLite request) throws IOException {
+    public static ByteBuffer encodeRequest(int operation, MessageLite request) throws IOException {
         ByteBuffer message = DataSocket.encodeMessage(request);
         return ByteBuffer.allocate(Short.BYTES + 1 + message.remaining())
                 .putShort((short) VERSION)
@@ -45,7 +45,7 @@ final class WireFormat {
                 .flip();
     }
 
-    static ByteBuffer encodeProbe() {
+    public static ByteBuffer encodeProbe() {
         return ByteBuffer.allocate(Short.BYTES + 1)
                 .putShort((short) VERSION)
                 .put((byte) PROBE)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.junit.jupiter.api.Test;
@@ -36,8 +35,7 @@ class ResultEncoderTest {
     @Test
     void addsTheTruncateMarkerToThePoolIdOfTheFirstBlockOnly() throws IOException {
         List<LocatedBlock> blocks = List.of(createBlock(0, "far"), createBlock(1, "far"));
-        LocatedBlocks marked =
-                new LocatedBlocks(1, 2, false, blocks, blocks.getLast(), true, null, false, Map.of(), 0xab);
+        LocatedBlocks marked = new LocatedBlocks(1, 2, false, blocks, blocks.getLast(), true, null, 0xab);
 
         assertThat(decodePoolIds(marked)).containsExactly("pool-ab", "pool");
         assertThat(decodePoolIds(marked.withBlocks(blocks, new SharedBlockList(blocks))))

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
@@ -415,8 +414,7 @@ final class ReaderTrackerTest {
         LocatedBlock block = new LocatedBlock(new BlockVersion(blockId, 1, fileLength), offset, List.of(), _ -> TOKEN);
         return switch (request) {
             case GetBlockLocations _ ->
-                new LocatedBlocks(
-                        fileId, fileLength, false, List.of(block), block, true, null, false, Map.of(), truncateMarker);
+                new LocatedBlocks(fileId, fileLength, false, List.of(block), block, true, null, truncateMarker);
             case GetFileInfo _ ->
                 Optional.of(new FileStatus(
                         fileId,

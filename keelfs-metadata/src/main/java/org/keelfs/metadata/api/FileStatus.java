@@ -66,22 +66,31 @@ public record FileStatus(
     }
 
     public FileStatus withFileId(long newFileId) {
-        return createCopy(newFileId, length, lastBlockId, truncateMarker);
+        return createCopy(newFileId, length, locations, lastBlockId, truncateMarker);
     }
 
     public FileStatus withLength(long newLength) {
-        return createCopy(fileId, newLength, lastBlockId, truncateMarker);
+        return createCopy(fileId, newLength, locations, lastBlockId, truncateMarker);
     }
 
     public FileStatus withLastBlockId(long newLastBlockId) {
-        return createCopy(fileId, length, newLastBlockId, truncateMarker);
+        return createCopy(fileId, length, locations, newLastBlockId, truncateMarker);
     }
 
     public FileStatus withLastBlock(long newLastBlockId, long newTruncateMarker) {
-        return createCopy(fileId, length, newLastBlockId, newTruncateMarker);
+        return createCopy(fileId, length, locations, newLastBlockId, newTruncateMarker);
     }
 
-    private FileStatus createCopy(long newFileId, long newLength, long newLastBlockId, long newTruncateMarker) {
+    public FileStatus withLocations(@Nullable LocatedBlocks newLocations) {
+        return createCopy(fileId, length, newLocations, lastBlockId, truncateMarker);
+    }
+
+    private FileStatus createCopy(
+            long newFileId,
+            long newLength,
+            @Nullable LocatedBlocks newLocations,
+            long newLastBlockId,
+            long newTruncateMarker) {
         return new FileStatus(
                 newFileId,
                 name,
@@ -96,7 +105,7 @@ public record FileStatus(
                 owner,
                 group,
                 childCount,
-                locations,
+                newLocations,
                 newLastBlockId,
                 newTruncateMarker);
     }

@@ -1,7 +1,6 @@
 package org.keelfs.metadata.api;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param fileLength the file's length in bytes, without its last block while that is open
  * @param lastBlock the file's last block, whether or not {@code blocks} reaches it
  * @param sharedList if present, a list as long as {@code blocks} that has the same instance at most indexes
- * @param mayAppendWithoutNewStamp whether a writer can have extended a finalized replica of {@code lastBlock} under its stamp
- * @param originalSessionIds by node name, the session id of each member of an open {@code lastBlock} whose process is older than the
- *     writer's first byte under that stamp; otherwise 0 or absent
  * @param truncateMarker identifies the last truncate that kept the file's first block; 0 for none
  */
 public record LocatedBlocks(
@@ -23,8 +19,6 @@ public record LocatedBlocks(
         @Nullable LocatedBlock lastBlock,
         boolean lastBlockComplete,
         @Nullable SharedBlockList sharedList,
-        boolean mayAppendWithoutNewStamp,
-        Map<String, Long> originalSessionIds,
         long truncateMarker) {
     /** Is encoded as a response without locations, which hdfs-native, unlike any exception, reports as a missing file. */
     public static final LocatedBlocks ABSENT = new LocatedBlocks(0, 0, false, List.of(), null, false);
@@ -36,40 +30,7 @@ public record LocatedBlocks(
             List<LocatedBlock> blocks,
             @Nullable LocatedBlock lastBlock,
             boolean lastBlockComplete) {
-        this(
-                fileId,
-                fileLength,
-                underConstruction,
-                blocks,
-                lastBlock,
-                lastBlockComplete,
-                null,
-                underConstruction,
-                Map.of());
-    }
-
-    /** Creates the locations of a file without a truncate marker. */
-    public LocatedBlocks(
-            long fileId,
-            long fileLength,
-            boolean underConstruction,
-            List<LocatedBlock> blocks,
-            @Nullable LocatedBlock lastBlock,
-            boolean lastBlockComplete,
-            @Nullable SharedBlockList sharedList,
-            boolean mayAppendWithoutNewStamp,
-            Map<String, Long> originalSessionIds) {
-        this(
-                fileId,
-                fileLength,
-                underConstruction,
-                blocks,
-                lastBlock,
-                lastBlockComplete,
-                sharedList,
-                mayAppendWithoutNewStamp,
-                originalSessionIds,
-                0);
+        this(fileId, fileLength, underConstruction, blocks, lastBlock, lastBlockComplete, null, 0);
     }
 
     public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks, @Nullable SharedBlockList newSharedList) {
@@ -81,8 +42,6 @@ public record LocatedBlocks(
                 lastBlock,
                 lastBlockComplete,
                 newSharedList,
-                mayAppendWithoutNewStamp,
-                originalSessionIds,
                 truncateMarker);
     }
 
@@ -95,8 +54,13 @@ public record LocatedBlocks(
                 newLastBlock,
                 lastBlockComplete,
                 sharedList,
-                mayAppendWithoutNewStamp,
-                originalSessionIds,
                 truncateMarker);
+    }
+
+    /** Presents {@code newLastBlock} as closed, so that it counts toward the file's length. */
+    public LocatedBlocks withCompletedLastBlock(List<LocatedBlock> newBlocks, LocatedBlock newLastBlock) {
+        long newFileLength = newLastBlock.offset() + newLastBlock.block().length();
+        return new LocatedBlocks(
+                fileId, newFileLength, underConstruction, newBlocks, newLastBlock, true, null, truncateMarker);
     }
 }

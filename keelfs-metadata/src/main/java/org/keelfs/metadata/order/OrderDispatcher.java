@@ -95,20 +95,16 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     @Override
     public void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
         applyLoop.assertInEventLoop();
-        order.setEpoch(editLog.getEpoch())
-                .setIncarnation(stampCounter.getIncarnation())
-                .setNamespaceId(roster.getNamespaceId())
-                .setNodeName(roster.getNode(nodeIndex).name());
-        editLog.runWhenCommitted(() -> {
-            if (!closed) {
-                copyOrderCount += order.hasCopy() ? 1 : 0;
-                deleteOrderCount += order.getDelete().getReplicasCount();
-                order.setSequenceNumber(++lastSequenceNumber);
-                orderLoop.execute(() -> channelsByNode
-                        .computeIfAbsent(nodeIndex, _ -> new Channel(nodeIndex))
-                        .sendOrder(order.build(), callback));
-            }
-        });
+        order.setEpoch(editLog.getEpoch()).setIncarnation(stampCounter.getIncarnation());
+        addRecipient(nodeIndex, order);
+        editLog.runWhenCommitted(() -> dispatchOrder(nodeIndex, order, callback));
+    }
+
+    @Override
+    public void sendQuery(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
+        applyLoop.assertInEventLoop();
+        addRecipient(nodeIndex, order);
+        dispatchOrder(nodeIndex, order, callback);
     }
 
     @Override
@@ -146,6 +142,22 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         });
     }
 
+    private void addRecipient(int nodeIndex, Order.Builder order) {
+        order.setNamespaceId(roster.getNamespaceId())
+                .setNodeName(roster.getNode(nodeIndex).name());
+    }
+
+    private void dispatchOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
+        if (!closed) {
+            copyOrderCount += order.hasCopy() ? 1 : 0;
+            deleteOrderCount += order.getDelete().getReplicasCount();
+            order.setSequenceNumber(++lastSequenceNumber);
+            orderLoop.execute(() -> channelsByNode
+                    .computeIfAbsent(nodeIndex, _ -> new Channel(nodeIndex))
+                    .sendOrder(order.build(), callback));
+        }
+    }
+
     private void deliverResult(OutstandingOrder order, OrderResult result) {
         applyLoop.execute(() -> {
             if (!closed) {
@@ -163,6 +175,7 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             return BASE_TIMEOUT.toNanos() << Math.min(timeoutCount, MAX_FENCE_DOUBLING_COUNT);
         }
         long byteCount = order.getCopy().getReplica().getLength()
+                + order.getExtend().getReplica().getLength()
                 + order.getConfirm().getReplica().getLength()
                 + order.getCopyPrefix().getTarget().getLength();
         return BASE_TIMEOUT

@@ -18,6 +18,11 @@ import org.keelfs.core.order.proto.ReplicaVersion;
 public interface OrderSender {
     void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback);
 
+    /** Like {@link #sendOrder}, for an order that changes nothing and has no epoch. It need not wait for a commit. */
+    default void sendQuery(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
+        sendOrder(nodeIndex, order, callback);
+    }
+
     /** Orders {@code targetNodeIndex} to fetch {@code replica} from {@code sourceNodeIndex}, to any volume if {@code targetVolumeId} is empty. */
     void sendCopyOrder(
             int targetNodeIndex,

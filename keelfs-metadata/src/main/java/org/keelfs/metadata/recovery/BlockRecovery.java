@@ -8,8 +8,6 @@ import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.replication.ClusterView;
@@ -25,6 +23,7 @@ public final class BlockRecovery implements AutoCloseable {
     private final ClusterView cluster;
     private final RecoveryContext context;
     private final NodeSessions sessions;
+    private final MemberLengths lengths;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
     private final SortedMap<Long, String> lossRisksByBlockId = new TreeMap<>();
     private final LongSet lossAcceptedBlockIds = new LongOpenHashSet();
@@ -40,6 +39,7 @@ public final class BlockRecovery implements AutoCloseable {
                 new FenceSender(
                         orderSender, cluster.liveness(), cluster.runtime().getClock()),
                 new NodePermits(cluster.applyLoop(), MAX_ATTEMPT_COUNT_PER_NODE));
+        lengths = new MemberLengths(new MemberOrders(cluster, orderSender, sessions), context.classifier());
     }
 
     /**
@@ -62,9 +62,8 @@ public final class BlockRecovery implements AutoCloseable {
         attempt.start();
     }
 
-    /** Passes the part of {@code claim}'s length that {@code members} have acknowledged to {@code callback}, or -1 if none answers. */
-    public void confirmLength(ReplicaVersion claim, int[] members, LongConsumer callback) {
-        new LengthConfirmation(cluster.applyLoop(), claim, callback).start(context.orders(), members);
+    public MemberLengths getLengths() {
+        return lengths;
     }
 
     public NodeSessions getSessions() {
@@ -126,6 +125,7 @@ public final class BlockRecovery implements AutoCloseable {
     public void close() {
         attemptsByBlockId.values().forEach(RecoveryAttempt::cancel);
         attemptsByBlockId.clear();
+        lengths.close();
         sessions.close();
     }
 }

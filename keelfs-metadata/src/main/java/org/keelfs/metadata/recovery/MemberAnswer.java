@@ -7,7 +7,7 @@ package org.keelfs.metadata.recovery;
  * @param inPipeline false for a node that holds a replica without being a member
  */
 public record MemberAnswer(int nodeIndex, Kind kind, long length, boolean inPipeline) {
-    /** A reader gets the members in this order. */
+    /** Among members with equally many usable bytes, a reader gets them in this order. */
     public enum Kind {
         /** The replica has every acknowledged byte, and the pipeline has acknowledged {@code length} bytes to it. */
         ACKNOWLEDGED,
@@ -53,8 +53,13 @@ public record MemberAnswer(int nodeIndex, Kind kind, long length, boolean inPipe
     }
 
     /** Returns whether the node has answered that it has no replica. */
-    public boolean isEmpty() {
+    boolean isEmpty() {
         return kind == Kind.UNWRITTEN || kind == Kind.EMPTY || kind == Kind.EMPTY_WITHOUT_VOLUME;
+    }
+
+    /** Returns whether the answer shows how many of the block's bytes the node has. */
+    public boolean isWitness() {
+        return isUsable() || isEmpty();
     }
 
     boolean isComplete() {
@@ -62,7 +67,7 @@ public record MemberAnswer(int nodeIndex, Kind kind, long length, boolean inPipe
     }
 
     /** Returns how many of the block's bytes the node is known to hold. */
-    long getUsableLength() {
+    public long getUsableLength() {
         return isUsable() ? length : 0;
     }
 }

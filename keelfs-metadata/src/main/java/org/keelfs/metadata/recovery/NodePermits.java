@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Limits the tasks that use each storage node at once (I14). A node at its limit delays no task of other nodes. Apply thread only. */
@@ -24,7 +25,7 @@ final class NodePermits {
     }
 
     /** Runs {@code task} once each of {@code nodeIndexes} is below its limit, never within this call, unless the permit is released first. */
-    Permit requestPermit(int[] nodeIndexes, Runnable task) {
+    Permit requestPermit(int[] nodeIndexes, Consumer<Permit> task) {
         Permit permit = new Permit(nodeIndexes, task);
         permit.grantOrEnqueue();
         return permit;
@@ -43,13 +44,21 @@ final class NodePermits {
     /** One task's use of its nodes. */
     final class Permit {
         private final int[] nodeIndexes;
-        private final Runnable task;
+        private final Consumer<Permit> task;
         private @Nullable NodeQueue blockingQueue;
+        private boolean started;
         private boolean released;
 
-        private Permit(int[] nodeIndexes, Runnable task) {
+        private Permit(int[] nodeIndexes, Consumer<Permit> task) {
             this.nodeIndexes = nodeIndexes;
             this.task = task;
+        }
+
+        /** Releases the permit unless its task has started. */
+        void withdraw() {
+            if (!started) {
+                release();
+            }
         }
 
         /** Frees the nodes, or withdraws the request. Idempotent. */
@@ -88,7 +97,8 @@ final class NodePermits {
             }
             applyLoop.execute(() -> {
                 if (!released) {
-                    task.run();
+                    started = true;
+                    task.accept(this);
                 }
             });
         }

@@ -35,12 +35,17 @@ public record OpenBlock(
         return new OpenBlock(
                 blockId,
                 stamp,
-                Math.max(lease.getAppendStamp(), stamp),
+                getOpeningStamp(lease, stamp),
                 lease.getSavedBlockLength(),
                 blocks.getLength(blockId),
                 blocks.getMembers(blockId),
                 lease.getMinReplicaCount(),
                 ClientProfile.identifyWriter(lease.getClientName()).mayAppendWithoutNewStamp());
+    }
+
+    /** Returns the latest stamp known to have been issued before the holder of {@code lease} could send a byte under {@code committedStamp}. */
+    public static long getOpeningStamp(Lease lease, long committedStamp) {
+        return Math.max(lease.getAppendStamp(), committedStamp);
     }
 
     /** Returns how many members must answer so that one old disk among them is noticed. */

@@ -135,7 +135,7 @@ public final class OpenBlockLength {
         }
         // Unlike a recovery, a reader makes no replica stale, so a lost member's bytes can still decide a later
         // recovery.
-        long witnessCount = countMembers(answers, answer -> answer.isUsable() || answer.isEmpty());
+        long witnessCount = countMembers(answers, MemberAnswer::isWitness);
         boolean isLongestOfAll = answers.stream().allMatch(MemberAnswer::hasAnswered)
                 && witnessCount >= (length == 0 ? block.members().length : block.getWitnessCount());
         boolean isDurable = length == block.recordedLength()

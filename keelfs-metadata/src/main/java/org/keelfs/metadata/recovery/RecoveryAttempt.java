@@ -56,7 +56,7 @@ final class RecoveryAttempt {
     /** Queues the next round of fence orders. */
     void start() {
         enterState(State.QUEUED);
-        permit = context.permits().requestPermit(block.members(), () -> {
+        permit = context.permits().requestPermit(block.members(), _ -> {
             enterState(State.FENCING);
             if (!context.cluster().safeMode().isOn()) {
                 fences.fenceUnanswered(this::advance);

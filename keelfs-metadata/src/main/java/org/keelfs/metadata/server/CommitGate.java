@@ -8,8 +8,10 @@ import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.ForwardingReply;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.location.OpenBlockLocator;
 import org.keelfs.metadata.namespace.read.QueryResult;
 import org.keelfs.metadata.namespace.service.NamespaceService;
 
@@ -23,6 +25,7 @@ final class CommitGate {
 
     private final EditLog editLog;
     private final NamespaceService handler;
+    private final OpenBlockLocator openBlocks;
     private final ResultConfirmer confirmer;
     private final Runnable onChangeCommitted;
 
@@ -33,16 +36,23 @@ final class CommitGate {
 
     private boolean awaitingJournal;
 
-    CommitGate(EditLog editLog, NamespaceService handler, ResultConfirmer confirmer, Runnable onChangeCommitted) {
+    CommitGate(
+            EditLog editLog,
+            NamespaceService handler,
+            OpenBlockLocator openBlocks,
+            ResultConfirmer confirmer,
+            Runnable onChangeCommitted) {
         this.confirmer = confirmer;
         this.editLog = editLog;
         this.handler = handler;
+        this.openBlocks = openBlocks;
         this.onChangeCommitted = onChangeCommitted;
     }
 
     /** Returns the result of a query that any thread can compute, or null. Thread-safe. */
     <R> @Nullable QueryResult<R> tryQuery(CallContext context, ClientRequest<R> request) {
-        return handler.tryQuery(context, request);
+        QueryResult<R> result = handler.tryQuery(context, request);
+        return result == null || OpenBlockLocator.needsLength(request, result.value()) ? null : result;
     }
 
     /** Returns what releases the results of {@link #tryQuery}. Thread-safe. */
@@ -73,7 +83,7 @@ final class CommitGate {
     }
 
     <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        GatedReply<R> gatedReply = new GatedReply<>(reply, request instanceof ClientRequest.Change);
+        GatedReply<R> gatedReply = new GatedReply<>(context, request, reply);
         handler.handle(context, request, gatedReply);
         if (!gatedReply.answered) {
             gatedReply.held = true;
@@ -97,20 +107,40 @@ final class CommitGate {
     }
 
     private final class GatedReply<R> implements Reply<R>, Runnable {
+        private final CallContext context;
+        private final ClientRequest<R> request;
         private final Reply<R> reply;
-        private final boolean change;
         private @Nullable Runnable sender;
         private @Nullable ClientException error;
         private boolean answered;
         private boolean held;
 
-        GatedReply(Reply<R> reply, boolean change) {
+        GatedReply(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+            this.context = context;
+            this.request = request;
             this.reply = reply;
-            this.change = change;
         }
 
         @Override
         public void succeed(R value) {
+            if (answered || !OpenBlockLocator.needsLength(request, value)) {
+                release(value);
+                return;
+            }
+            openBlocks.addLength(context, request, value, new ForwardingReply<>(this) {
+                @Override
+                public void succeed(R amended) {
+                    release(amended);
+                }
+
+                @Override
+                public void fail(ClientException failure) {
+                    delegate.fail(failure);
+                }
+            });
+        }
+
+        private void release(R value) {
             if (!answered) {
                 sender = reply.prepare(value);
             }
@@ -135,7 +165,7 @@ final class CommitGate {
                 reply.fail(error);
             } else if (sender != null) {
                 sender.run();
-                if (change) {
+                if (request instanceof ClientRequest.Change) {
                     onChangeCommitted.run();
                 }
             }

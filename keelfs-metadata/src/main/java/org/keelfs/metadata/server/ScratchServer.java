@@ -6,8 +6,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.QueryLengthOrder;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.proto.Heartbeat;
@@ -26,6 +29,7 @@ import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.location.LiveStorageCluster;
+import org.keelfs.metadata.namespace.location.OpenBlockLocator;
 import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -111,7 +115,7 @@ public final class ScratchServer implements AutoCloseable {
                 health,
                 new SpaceReservations(
                         runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
-        OrderSender orders = new DiscardingOrderSender();
+        OrderSender orders = new ScratchOrderSender();
         ClusterView view = new ClusterView(
                 runtime,
                 loop,
@@ -144,7 +148,9 @@ public final class ScratchServer implements AutoCloseable {
                 configuration, state.namespace(), cluster, tokens, editLog, loop, runtime.getClock());
         ResultConfirmer confirmer =
                 new ResultConfirmer(action -> loop.execute(() -> action.accept(editLog.getCommittedTransactionId())));
-        gate = new CommitGate(editLog, namespace, confirmer, () -> {});
+        OpenBlockLocator openBlocks =
+                new OpenBlockLocator(namespace::handle, recovery.getLengths(), loop, runtime.getClock());
+        gate = new CommitGate(editLog, namespace, openBlocks, confirmer, () -> {});
         dispatcher = new CallDispatcher(loop, runtime.getEventLoop("reply"), runtime.getClock(), this::chooseRoute);
     }
 
@@ -259,7 +265,19 @@ public final class ScratchServer implements AutoCloseable {
         }
     }
 
-    private static final class DiscardingOrderSender implements OrderSender {
+    /** Answers length queries as a working pipeline does, and discards other orders. */
+    private final class ScratchOrderSender implements OrderSender {
+        @Override
+        public void sendQuery(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
+            QueryLengthOrder query = order.getQueryLength();
+            OrderResult result = OrderResult.newBuilder()
+                    .setOutcome(Outcome.OUTCOME_DONE)
+                    .setReplica(OrderProtocol.createVersion(query.getBlockId(), query.getMinStamp(), BLOCK_LENGTH))
+                    .setOpenInPipeline(true)
+                    .build();
+            loop.execute(() -> callback.accept(result));
+        }
+
         @Override
         public void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {}
 

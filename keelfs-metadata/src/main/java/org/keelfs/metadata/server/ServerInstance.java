@@ -20,7 +20,9 @@ import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.editlog.JournalEditLog;
 import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.namespace.location.OpenBlockLocator;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.recovery.MemberLengths;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
 import org.keelfs.metadata.server.CallDispatcher.Route;
@@ -216,9 +218,16 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         }
         activeServices = new ActiveServices(
                 context, state, standingServices, editLog, adoptedTransactionId, journal::getPeerVersion);
+        MemberLengths lengths = activeServices.getBlockRecovery().getLengths();
+        lengths.getOrders().setVersion3Members(context.version3Members());
         commitGate = new CommitGate(
                 editLog,
                 activeServices.getClientService(),
+                new OpenBlockLocator(
+                        activeServices.getClientService()::handle,
+                        lengths,
+                        context.getApplyLoop(),
+                        context.runtime().getClock()),
                 new ResultConfirmer(editLog::confirmResults),
                 this::handleCommittedChange);
         server.handlePromotion(editLog, activeServices);

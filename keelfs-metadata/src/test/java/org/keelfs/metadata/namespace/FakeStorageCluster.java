@@ -66,7 +66,7 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public boolean areReportedOrLost(int[] nodeIndexes) {
+    public boolean needsRecoveryForReaders(long blockId, int[] members) {
         return false;
     }
 
@@ -74,7 +74,7 @@ final class FakeStorageCluster implements StorageCluster {
     public void recordSessions(int[] nodeIndexes) {}
 
     @Override
-    public long findSessionBefore(int nodeIndex, long stamp) {
+    public int getQueuedRecoveryCount() {
         return 0;
     }
 
@@ -176,7 +176,7 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) {
+    public void confirmLength(BlockVersion block, LongConsumer callback) {
         callback.accept(block.length());
     }
 

@@ -25,6 +25,9 @@ final class BlockFacts {
     /** The bytes that must survive every fault: those that a pipeline has synced and acknowledged, or the log has closed. */
     long savedLength;
 
+    /** The longest length that a reader has learned while the block was open. */
+    long visibleLength;
+
     /** The bytes that must survive unless every member is in {@link #unreliableNodes}. Equals {@link #savedLength} by default. */
     private long flushedLength;
 

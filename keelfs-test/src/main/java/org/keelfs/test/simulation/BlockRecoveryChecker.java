@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.proto.EditRecord;
@@ -59,6 +60,15 @@ final class BlockRecoveryChecker {
             return;
         }
         BlockFacts facts = reference.getFacts(blockId);
+        long length = record.getNamespace().getFinishRecovery().getLastLength();
+        check(
+                length >= facts.visibleLength
+                        || facts.isOutsideFaultModel()
+                        || !cluster.configuration.get(ClusterSettings.SYNC_ON_FLUSH),
+                "P4: block %d was closed at %d bytes after a reader had got %d",
+                blockId,
+                length,
+                facts.visibleLength);
         Fences fences = fencesByBlockId.getOrDefault(blockId, new Fences());
         if (facts.savedLength == 0
                 || facts.isOutsideFaultModel()

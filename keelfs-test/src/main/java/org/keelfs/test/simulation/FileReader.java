@@ -10,19 +10,21 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.token.InvalidTokenException;
+import org.keelfs.core.token.TokenVerifier;
+import org.keelfs.hdfs.datanode.ClientDatanodeService;
+import org.keelfs.hdfs.transfer.ReplicaAccess;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.Done;
-import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
@@ -30,7 +32,6 @@ import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaReader;
-import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.test.simulation.ReadRefusalChecker.OpenStart;
 import org.keelfs.test.simulation.ReadRefusalChecker.PartialOpen;
 import org.keelfs.test.simulation.ReferenceState.FileView;
@@ -44,6 +45,11 @@ import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
 final class FileReader {
     /** After this time an open lists an unreported block without locations (docs/guarantees.md). */
     private static final Duration MIN_WAIT = Duration.ofSeconds(50);
+
+    /** A request for a length carries no token. */
+    private static final TokenVerifier NO_TOKENS = (_, blockId) -> {
+        throw new InvalidTokenException("no token is expected for block " + blockId);
+    };
 
     private final ClusterClient client;
     private final ReferenceState reference;
@@ -72,6 +78,18 @@ final class FileReader {
                     ByteBuffer.allocate(reader.getChecksumFormat().getChecksumBytes(data.capacity())));
             return Arrays.copyOf(data.array(), (int) block.length());
         }
+    }
+
+    /** Returns the node's answer to the request that Hadoop's stream sends for an open {@code block}. */
+    static long requestVisibleLength(StorageProcess process, BlockVersion block) throws IOException {
+        ExtendedBlockProto request = ExtendedBlockProto.newBuilder()
+                .setPoolId("")
+                .setBlockId(block.blockId())
+                .setGenerationStamp(block.generation())
+                .setNumBytes(block.length())
+                .build();
+        return ClientDatanodeService.getVisibleLength(
+                new ReplicaAccess(process.store(), NO_TOKENS, process.node().getReadGate()), request);
     }
 
     /** Lists the root directory. Each of {@code paths} must show a committed state from during the call. */
@@ -183,30 +201,46 @@ final class FileReader {
             if (opensAgain) {
                 return openAndRead(path, new PartialOpen(locations.fileId(), start));
             }
+            if (locations.lastBlockComplete()) {
+                return reads;
+            }
             LocatedBlock last = locations.lastBlock();
-            return locations.lastBlockComplete()
-                    ? reads
-                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes(), locations, new HashSet<>()))
-                            .thenCompose(length -> {
-                                long blockId = last.block().blockId();
-                                long expectedLength = durableLengths.getOrDefault(blockId, 0L);
-                                check(
-                                        length >= expectedLength
-                                                || !reference.state.blocks().exists(blockId)
-                                                || reference.getFacts(blockId).isOutsideFaultModel(),
-                                        "P4: open block %s showed %d bytes after %d were synced",
-                                        last,
-                                        length,
-                                        expectedLength);
-                                return length == 0
-                                        ? DONE
-                                        : readBlock(
-                                                new BlockVersion(
-                                                        blockId, last.block().generation(), length),
-                                                last.nodes(),
-                                                contentIndexes);
-                            });
+            if (opensStream && last.nodes().isEmpty()) {
+                refusals.checkUnknownLength(
+                        new BlockVersion(last.block().blockId(), last.block().generation(), 0), start);
+            }
+            return reads.thenCompose(_ -> opensStream ? fetchVisibleLength(last, last.nodes()) : locateWholeFile(path))
+                    .thenCompose(visible -> readOpenBlock(visible, durableLengths, contentIndexes));
         });
+    }
+
+    /** Asks as Go and Rust do, and returns the last block with its visible length. */
+    private CompletableFuture<LocatedBlock> locateWholeFile(String path) {
+        GetBlockLocations request =
+                new GetBlockLocations(path, 0, Long.MAX_VALUE).withPurpose(GetBlockLocations.Purpose.WHOLE_READ);
+        return client.sendAttempt(request, client.allocateCallId(), 0, 0)
+                .thenCompose(located -> located.lastBlock() == null
+                        ? Futures.refuse(path + " has no block any more")
+                        : CompletableFuture.completedFuture(located.lastBlock()));
+    }
+
+    /** {@code visible} has the length that the reader has learned. {@code durableLengths} are those from before the open. */
+    private CompletableFuture<Done> readOpenBlock(
+            LocatedBlock visible, Map<Long, Long> durableLengths, Map<Long, Integer> contentIndexes) {
+        BlockVersion block = visible.block();
+        if (!reference.state.blocks().exists(block.blockId())) {
+            return DONE;
+        }
+        BlockFacts facts = reference.getFacts(block.blockId());
+        long expectedLength = durableLengths.getOrDefault(block.blockId(), 0L);
+        check(
+                block.length() >= expectedLength || facts.sealed || facts.isOutsideFaultModel(),
+                "P4: open block %s showed %d bytes after %d were synced",
+                visible,
+                block.length(),
+                expectedLength);
+        facts.visibleLength = Math.max(facts.visibleLength, block.length());
+        return block.length() == 0 ? DONE : readBlock(block, visible.nodes(), contentIndexes);
     }
 
     /** Returns whether the block is listed as unreported: with no real location, and with a token that grants nothing. */
@@ -242,55 +276,22 @@ final class FileReader {
                 && (opensStream ? view.blocks() : getBlocksBefore(view, Long.MAX_VALUE)).equals(blocks);
     }
 
-    /**
-     * Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0. A replica that is unchanged from before an
-     * append without a new stamp needs a node that has served throughout that append, or every member in {@code unchangedNodes}.
-     */
-    private CompletableFuture<Long> fetchVisibleLength(
-            BlockVersion block, List<NodeLocation> nodes, LocatedBlocks locations, Set<NodeLocation> unchangedNodes) {
+    /** Asks {@code nodes} in turn, as Hadoop's stream does, and returns {@code last} with the first length that it gets. */
+    private CompletableFuture<LocatedBlock> fetchVisibleLength(LocatedBlock last, List<NodeLocation> nodes) {
+        BlockVersion block = last.block();
         if (nodes.isEmpty()) {
             return Futures.refuse("no node knows the length of " + block);
         }
-        SimulatedNode node = client.getMachine(nodes.getFirst());
-        CompletableFuture<Long> length = client.callStorageNode(node, process -> {
-            try {
-                return getVisibleLength(nodes.getFirst(), process, block, locations, unchangedNodes);
-            } catch (IOException refusal) {
-                refusals.checkRefusedLength(node, process, block, refusal);
-                throw refusal;
-            }
-        });
-        return Futures.catchRefusal(
-                length,
-                refusal -> block.length() == 0 && refusal.getKind() == ErrorKind.FILE_NOT_FOUND
-                        ? CompletableFuture.completedFuture(0L)
-                        : fetchVisibleLength(block, nodes.subList(1, nodes.size()), locations, unchangedNodes));
-    }
-
-    private static long getVisibleLength(
-            NodeLocation member,
-            StorageProcess process,
-            BlockVersion block,
-            LocatedBlocks locations,
-            Set<NodeLocation> unchangedNodes)
-            throws IOException {
-        boolean continuous = process.store().hasServedContinuously()
-                && process.node().getSessionId()
-                        == locations.originalSessionIds().getOrDefault(member.name(), 0L);
-        long visibleLength = process.store()
-                .getVisibleLength(block.blockId(), block.generation())
-                .orElseThrow(() -> new IOException("the node restarted"));
-        Replica replica = process.store().findReplica(block.blockId());
-        if ((replica == null || replica.state() == ReplicaState.FINALIZED) && visibleLength == block.length()) {
-            unchangedNodes.add(member);
-            if (locations.mayAppendWithoutNewStamp()
-                    && !continuous
-                    && !unchangedNodes.containsAll(
-                            requireNonNull(locations.lastBlock()).nodes())) {
-                throw new IOException("the node may have an old disk");
-            }
-        }
-        return visibleLength;
+        CompletableFuture<LocatedBlock> visible =
+                client.callStorageNode(client.getMachine(nodes.getFirst()), process -> {
+                    long length = requestVisibleLength(process, block);
+                    return new LocatedBlock(
+                            new BlockVersion(block.blockId(), block.generation(), length),
+                            last.offset(),
+                            last.nodes(),
+                            last.tokenSource());
+                });
+        return Futures.catchRefusal(visible, _ -> fetchVisibleLength(last, nodes.subList(1, nodes.size())));
     }
 
     /** The bytes must be those of a writer no older than the one whose index {@code contentIndexes} gives. */

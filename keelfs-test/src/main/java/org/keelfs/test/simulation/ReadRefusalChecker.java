@@ -5,18 +5,21 @@ import static org.keelfs.test.simulation.Violations.check;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.lease.proto.Lease;
-import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.recovery.OpenBlock;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaState;
@@ -36,6 +39,11 @@ final class ReadRefusalChecker {
     /** An open whose answer had no location for the first block. */
     record PartialOpen(long fileId, OpenStart start) {}
 
+    private record AnswerSource(long sessionId, long blockId) {}
+
+    /** An open repeats its query twice a second, so it cannot miss a member that answers in this many different seconds. */
+    private static final int MIN_ANSWER_SECONDS = 8;
+
     /** An open that follows a partial one within this time must wait (docs/guarantees.md). */
     private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(15);
 
@@ -44,6 +52,7 @@ final class ReadRefusalChecker {
     private final DiskChecker disks;
     private final LongSupplier committedEpoch;
     private final Map<SimulatedNode, Session> sessionsByNode = new HashMap<>();
+    private final Map<AnswerSource, List<Long>> answerTimesBySource = new HashMap<>();
 
     ReadRefusalChecker(
             SimulatedCluster cluster, ReferenceState reference, DiskChecker disks, LongSupplier committedEpoch) {
@@ -63,6 +72,24 @@ final class ReadRefusalChecker {
     }
 
     void observeDeliveredMessage(SimulatedNode target, Object message) {
+        if (message instanceof OrderResult result
+                && result.getOutcome() == Outcome.OUTCOME_DONE
+                && !result.getPossiblyShort()
+                && result.getContinuousSessionId() != 0
+                && reference.state.blocks().exists(result.getReplica().getBlockId())
+                && result.getReplica().getLength()
+                        >= reference
+                                .state
+                                .blocks()
+                                .getLength(result.getReplica().getBlockId())) {
+            answerTimesBySource
+                    .computeIfAbsent(
+                            new AnswerSource(
+                                    result.getContinuousSessionId(),
+                                    result.getReplica().getBlockId()),
+                            _ -> new ArrayList<>())
+                    .add(cluster.simulation.nowNanos());
+        }
         if (message instanceof HeartbeatReply reply && reply.hasStartStamp()) {
             sessionsByNode.computeIfPresent(
                     target,
@@ -84,10 +111,14 @@ final class ReadRefusalChecker {
     }
 
     /**
-     * A member that has served throughout the write must give the block's length without the others. A later active server
-     * than the one at its start may not have heard when it started.
+     * An open must get the length of {@code block} if a member that has served throughout the write has kept answering the server since
+     * {@code start}. A later active server than the one at the member's start may not have heard when it started.
      */
-    void checkRefusedLength(SimulatedNode node, StorageProcess process, BlockVersion block, IOException refusal) {
+    void checkUnknownLength(BlockVersion block, OpenStart start) {
+        cluster.storageMachines.forEach(node -> checkUnknownLength(node, block, start));
+    }
+
+    private void checkUnknownLength(SimulatedNode node, BlockVersion block, OpenStart start) {
         Session session = sessionsByNode.get(node);
         if (session == null
                 || !hasIntactReplica(node, block)
@@ -99,14 +130,22 @@ final class ReadRefusalChecker {
                 .namespace()
                 .getLeases()
                 .findLease(reference.state.namespace().getFileBlocks().findOwner(block.blockId())));
-        boolean servedThroughout = session.sessionId() == process.node().getSessionId()
-                && session.startStamp() < BlockLocator.getOpeningStamp(lease, block);
+        boolean servedThroughout = session.startStamp() < OpenBlock.getOpeningStamp(lease, block.generation());
+        long answerCount =
+                answerTimesBySource
+                        .getOrDefault(new AnswerSource(session.sessionId(), block.blockId()), List.of())
+                        .stream()
+                        .filter(timeNanos -> timeNanos > start.timeNanos())
+                        .map(timeNanos -> Duration.ofNanos(timeNanos).toSeconds())
+                        .distinct()
+                        .count();
         check(
-                !servedThroughout || session.startEpoch() != committedEpoch.getAsLong(),
-                "P4: %s has served throughout the write of %s, but gave no length: %s",
+                !servedThroughout
+                        || session.startEpoch() != committedEpoch.getAsLong()
+                        || answerCount < MIN_ANSWER_SECONDS,
+                "P4: %s has served throughout the write of %s, but a reader got no length",
                 node,
-                block,
-                refusal);
+                block);
     }
 
     /** Returns the nodes that hold a closed block intact, and that no fault has given the server a reason to distrust. */

@@ -216,14 +216,12 @@ class RecoveryEvidenceTest {
         cluster.failOver();
         cluster.runSeconds(5);
 
-        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
-                        .originalSessionIds())
-                .containsEntry("storage-1", 0L)
-                .hasEntrySatisfying(
-                        "storage-0", sessionId -> assertThat(sessionId).isNotZero());
-
         cluster.getStorageNode(1).crash();
         cluster.getStorageNode(2).crash();
+        assertThat(cluster.call(new ClientRequest.GetFileInfo("/file", false, false, true))
+                        .orElseThrow()
+                        .length())
+                .isEqualTo(700);
         runRecovery();
 
         cluster.assertClosedWithLength("/file", 700);

@@ -23,7 +23,6 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.NamespaceState;
@@ -160,8 +159,7 @@ public final class BlockLocator {
     /** Locates the blocks that overlap {@code [offset, endOffset)}, and at least the one at {@code offset}. */
     LocatedBlocks locateBlocks(
             int file, long offset, long endOffset, CallContext context, BlockTokenSource tokenSource) {
-        Lease lease = state.getLeases().findLease(file);
-        boolean underConstruction = lease != null;
+        boolean underConstruction = state.getLeases().findLease(file) != null;
         int blockCount = inodes.getBlockCount(file);
         if (blockCount == 0) {
             return new LocatedBlocks(inodes.getFileId(file), 0, underConstruction, List.of(), null, false);
@@ -193,23 +191,7 @@ public final class BlockLocator {
                 lastBlock,
                 !lastBlockOpen,
                 null,
-                lease != null && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp(),
-                lease != null && lastBlockOpen ? findOriginalSessions(lease, lastBlock.block()) : Map.of(),
                 markers.getMarker(file));
-    }
-
-    /** Returns the latest stamp known to have been issued before the writer could send a byte under the stamp of {@code block}. */
-    public static long getOpeningStamp(Lease lease, BlockVersion block) {
-        return Math.max(lease.getAppendStamp(), block.generation());
-    }
-
-    private Map<String, Long> findOriginalSessions(Lease lease, BlockVersion block) {
-        Map<String, Long> sessionIdsByNode = new HashMap<>();
-        for (int node : blocks.getMembers(block.blockId())) {
-            sessionIdsByNode.put(
-                    cluster.getLocation(node).name(), cluster.findSessionBefore(node, getOpeningStamp(lease, block)));
-        }
-        return sessionIdsByNode;
     }
 
     /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */

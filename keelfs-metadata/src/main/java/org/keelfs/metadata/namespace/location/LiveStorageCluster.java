@@ -172,11 +172,6 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public long findSessionBefore(int nodeIndex, long stamp) {
-        return recovery.getSessions().findSessionBefore(nodeIndex, stamp);
-    }
-
-    @Override
     public int countReconnectingNodes() {
         if (IntStream.range(0, roster.getNodeCount()).noneMatch(liveness::isResponsive)) {
             // The fault is more likely this server's own network, which a handover or its repair ends.
@@ -252,7 +247,13 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public boolean areReportedOrLost(int[] nodeIndexes) {
+    public boolean needsRecoveryForReaders(long blockId, int[] members) {
+        return areReportedOrLost(members)
+                && Arrays.stream(members).noneMatch(node -> hasConnectedWriter(node, blockId))
+                && recovery.getLengths().needsRecoveryForReaders(blockId);
+    }
+
+    private boolean areReportedOrLost(int[] nodeIndexes) {
         return Arrays.stream(nodeIndexes).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
                 && Arrays.stream(nodeIndexes).noneMatch(accounting::isPossibleHolder);
     }
@@ -263,8 +264,13 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) {
-        recovery.confirmLength(toReplicaVersion(block), members, callback);
+    public void confirmLength(BlockVersion block, LongConsumer callback) {
+        recovery.getLengths().confirmLength(block.blockId(), block.length(), callback);
+    }
+
+    @Override
+    public int getQueuedRecoveryCount() {
+        return recovery.getQueuedAttemptCount();
     }
 
     @Override

@@ -56,9 +56,6 @@ public interface StorageCluster {
     /** Records that the processes of {@code nodeIndexes} are older than the next generation stamp. */
     void recordSessions(int[] nodeIndexes);
 
-    /** Returns the session id of the node's process if that is known to be older than {@code stamp}, or 0. Thread-safe. */
-    long findSessionBefore(int nodeIndex, long stamp);
-
     /** Returns the number of nodes that get no blocks now, but have not been away long enough to be called silent. */
     int countReconnectingNodes();
 
@@ -92,14 +89,17 @@ public interface StorageCluster {
     /** Returns whether the node's latest heartbeat names a pipeline of the block that has not failed. */
     boolean hasConnectedWriter(int nodeIndex, long blockId);
 
-    /** Returns whether each of {@code nodeIndexes} is declared lost, or is responsive and has reported all of its replicas. */
-    boolean areReportedOrLost(int[] nodeIndexes);
+    /** Returns whether only a recovery can give readers the length of an open block with {@code members}. */
+    boolean needsRecoveryForReaders(long blockId, int[] members);
 
     /** Returns the number of nodes that can take new replicas. */
     int getWritableNodeCount();
 
-    /** Returns the part of an open {@code block}'s length that {@code members} have acknowledged, or -1 if none gives a length. */
-    void confirmLength(BlockVersion block, int[] members, LongConsumer callback);
+    /** Passes the part of an open {@code block}'s length that its members hold to {@code callback}, or -1 if none gives a length. */
+    void confirmLength(BlockVersion block, LongConsumer callback);
+
+    /** Returns the number of recovery attempts that wait for a busy node. */
+    int getQueuedRecoveryCount();
 
     /** Starts an attempt to recover an open block. */
     void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback);

@@ -72,7 +72,7 @@ public final class FsyncCalls {
     }
 
     private void holdForConfirmation(Call call, BlockVersion block) {
-        cluster.confirmLength(block, blocks.getMembers(block.blockId()), length -> {
+        cluster.confirmLength(block, length -> {
             confirmationsByCall.put(call, new BlockVersion(block.blockId(), block.generation(), length));
             call.resume();
             confirmationsByCall.remove(call);

@@ -7,13 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.keelfs.core.runtime.Clock;
-import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.LeaseRenewals;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
-import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 
 /**
@@ -83,7 +81,9 @@ final class IdleBlockMonitor {
         boolean writerFailed = !finalized && (library == ClientLibrary.GO || library == ClientLibrary.JAVA);
         if (survivors.size() == 1
                 || writerFailed
-                || (library.mayAppendWithoutNewStamp() && isAppendUnreadable(lease, blockId, members))) {
+                || (lease.getSavedBlockLength() > 0
+                        && library.mayAppendWithoutNewStamp()
+                        && cluster.needsRecoveryForReaders(blockId, members))) {
             return OptionalLong.of(library == ClientLibrary.GO ? MIN_FAILED_DURATION_NANOS : MIN_OPEN_DURATION_NANOS);
         }
         return OptionalLong.empty();
@@ -95,22 +95,5 @@ final class IdleBlockMonitor {
                 .allMatch(node -> survivors.stream().anyMatch(survivor -> survivor.nodeIndex() == node)
                         ? cluster.hasConnectedWriter(node, blockId)
                         : cluster.isSilent(node));
-    }
-
-    /**
-     * Returns whether all members have restarted, and several but not all of them have the replica from before the append. Their disks
-     * may be old, so only a recovery can decide the length that readers get.
-     */
-    private boolean isAppendUnreadable(Lease lease, long blockId, int[] members) {
-        BlockVersion block = blocks.getVersion(blockId);
-        int unchangedCount = cluster.countFinalizedReplicas(
-                new BlockVersion(blockId, block.generation(), lease.getSavedBlockLength()));
-        long openingStamp = BlockLocator.getOpeningStamp(lease, block);
-        return unchangedCount >= 2
-                && unchangedCount < members.length
-                && cluster.areReportedOrLost(members)
-                && Arrays.stream(members)
-                        .allMatch(node -> !cluster.hasConnectedWriter(node, blockId)
-                                && (cluster.isSilent(node) || cluster.findSessionBefore(node, openingStamp) == 0));
     }
 }

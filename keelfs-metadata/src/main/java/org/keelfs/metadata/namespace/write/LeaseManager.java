@@ -177,11 +177,11 @@ public final class LeaseManager {
                 .filter(lease -> tree.isWithin(lease.getInode(), DirectoryTree.ROOT))
                 .filter(lease -> !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode())))
                 .toList();
+        // A client's request for a recovery must not queue behind all the files of a dead client.
+        int maxCount = Math.max(0, MAX_RECOVERIES_PER_CHECK - cluster.getQueuedRecoveryCount());
         // Successive checks start at different leases, so that recoveries that keep failing cannot starve the others.
-        firstDueIndex = dueLeases.size() > MAX_RECOVERIES_PER_CHECK
-                ? (firstDueIndex + MAX_RECOVERIES_PER_CHECK) % dueLeases.size()
-                : 0;
-        for (int offset = 0; offset < Math.min(dueLeases.size(), MAX_RECOVERIES_PER_CHECK); offset++) {
+        firstDueIndex = dueLeases.size() > maxCount ? (firstDueIndex + maxCount) % dueLeases.size() : 0;
+        for (int offset = 0; offset < Math.min(dueLeases.size(), maxCount); offset++) {
             recoverFile(dueLeases.get((firstDueIndex + offset) % dueLeases.size()), edits::appendServerEdit);
         }
     }

@@ -1,4 +1,4 @@
-package org.keelfs.hdfs.transfer;
+package org.keelfs.hdfs.member;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -9,10 +9,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.hdfs.transfer.WireFormat;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ForwardingReply;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.api.Reply;
@@ -26,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class FirstMemberSelector implements ClientService {
     private static final Logger LOG = LoggerFactory.getLogger(FirstMemberSelector.class);
-    private static final String RUST_CLIENT_NAME_PREFIX = "hdfs_native_client-";
 
     /** A wrong timeout costs only this delay and the locality of the first hop. */
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(200);
@@ -39,22 +43,21 @@ public final class FirstMemberSelector implements ClientService {
         this(delegate, PROBE_TIMEOUT);
     }
 
-    FirstMemberSelector(ClientService delegate, Duration probeTimeout) {
+    public FirstMemberSelector(ClientService delegate, Duration probeTimeout) {
         this.delegate = delegate;
         this.probeTimeoutMillis = Math.toIntExact(probeTimeout.toMillis());
     }
 
     @Override
     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        delegate.submit(
-                context, request, startsRustPipeline(request) ? new AmendedReply<>(reply, this::reorderResult) : reply);
-    }
-
-    private static boolean startsRustPipeline(ClientRequest<?> request) {
-        return (request instanceof ClientRequest.AddBlock addition
-                        && addition.clientName().startsWith(RUST_CLIENT_NAME_PREFIX))
-                || (request instanceof ClientRequest.Append append
-                        && append.clientName().startsWith(RUST_CLIENT_NAME_PREFIX));
+        String writerName = switch (request) {
+            case ClientRequest.AddBlock addition -> addition.clientName();
+            case ClientRequest.Append append -> append.clientName();
+            default -> null;
+        };
+        boolean reorders =
+                writerName != null && ClientProfile.identifyWriter(writerName).needsLiveFirstMember();
+        delegate.submit(context, request, reorders ? new ReorderingReply<>(reply) : reply);
     }
 
     /** Rotates the pipeline to the first member from {@code index} on that answers. Without one, it is unchanged. */
@@ -91,7 +94,8 @@ public final class FirstMemberSelector implements ClientService {
 
     private boolean sendProbe(NodeLocation node) {
         try {
-            DataPortClient.sendRequest(node, WireFormat.encodeProbe(), probeTimeoutMillis);
+            DataPortClient.sendRequest(
+                    new NodeAddress(node.host(), node.transferPort()), WireFormat.encodeProbe(), probeTimeoutMillis);
             return true;
         } catch (IOException e) {
             LOG.debug("{} does not answer a probe: {}", node.name(), e.toString());
@@ -106,5 +110,22 @@ public final class FirstMemberSelector implements ClientService {
             when lastBlock != null -> rotatePipeline(lastBlock, 0).thenApply(block -> new AppendResult(block, status));
             default -> CompletableFuture.completedFuture(result);
         };
+    }
+
+    private final class ReorderingReply<R> extends ForwardingReply<R> {
+        ReorderingReply(Reply<R> reply) {
+            super(reply);
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // The result keeps its class.
+        public void succeed(R result) {
+            var _ = reorderResult(result).thenAccept(reordered -> delegate.succeed((R) reordered));
+        }
+
+        @Override
+        public void fail(ClientException error) {
+            delegate.fail(error);
+        }
     }
 }
