@@ -19,6 +19,7 @@ import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -158,6 +159,25 @@ class PartialStreamsTest extends NamespaceFixture {
         clientId++;
         assertThat(open()).hasSize(BLOCK_COUNT);
         assertThat(countOpenRecords()).isEqualTo(1);
+    }
+
+    /** A placeholder's location would make the stream ask for a later range, which a recorded open of a replacement would grant. */
+    @Test
+    void givesAnUnrecordedOpenNoPlaceholderLocation() {
+        cluster.nodesByBlock.put(getBlocks("/f").get(2).blockId(), new int[0]);
+        cluster.unaccountedVolume = true;
+        cluster.safeMode = true;
+        assertThat(call(new GetFileInfo("/f", true, true))
+                        .orElseThrow()
+                        .locations()
+                        .blocks())
+                .extracting(block -> block.nodes().size())
+                .containsExactly(3, 3, 0, 3);
+
+        assertThat(open()).extracting(block -> block.nodes().size()).containsExactly(3, 3, 0, 3);
+        assertThat(submitRequest(0, BLOCK_SIZE))
+                .as("the repeated open, which waits")
+                .isInstanceOf(ClientException.class);
     }
 
     @Test

@@ -6,17 +6,21 @@ import static org.keelfs.test.simulation.Violations.check;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.transfer.TransferSettings;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.proto.CallIdentity;
+import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaException;
 import org.slf4j.Logger;
@@ -35,11 +39,25 @@ final class ClusterClient {
     private final ReferenceState reference;
     private final RandomGenerator random;
     private final long clientId;
+    private final ClientProfile profile;
+    private final Function<MetadataServer, ClientService> frontEnd;
     private final Duration timeout;
     private int serverIndex;
     private int nextCallId;
 
     ClusterClient(SimulatedCluster cluster, ReferenceState reference, long clientId) {
+        this(cluster, reference, clientId, ClientProfile.JAVA, MetadataServer::getClientService);
+    }
+
+    /** {@code frontEnd} returns the service through which calls reach a server. */
+    ClusterClient(
+            SimulatedCluster cluster,
+            ReferenceState reference,
+            long clientId,
+            ClientProfile profile,
+            Function<MetadataServer, ClientService> frontEnd) {
+        this.profile = profile;
+        this.frontEnd = frontEnd;
         this.cluster = cluster;
         this.reference = reference;
         this.random = cluster.simulation.createRandom();
@@ -105,6 +123,10 @@ final class ClusterClient {
         });
     }
 
+    ClientProfile getProfile() {
+        return profile;
+    }
+
     long getClientId() {
         return clientId;
     }
@@ -121,12 +143,12 @@ final class ClusterClient {
     <R> CompletableFuture<R> sendAttempt(ClientRequest<R> request, int callId, CallOrigin origin, int retryCount) {
         SimulatedNode machine = getServerMachine();
         CallContext context = new CallContext(SimulatedCluster.SUPERUSER, 0, clientId, callId, retryCount, "clients")
-                .withOrigin(origin);
+                .withOrigin(origin)
+                .withProfile(profile);
         CompletableFuture<R> attempt = cluster.remoteCalls.call(
                 machine,
                 timeout,
-                reply -> requireNonNull(cluster.findServer(machine))
-                        .getClientService()
+                reply -> frontEnd.apply(requireNonNull(cluster.findServer(machine)))
                         .submit(context, request, reply));
         return Futures.catchRefusal(attempt, refusal -> {
             if (refusal.getKind() == ErrorKind.STANDBY) {

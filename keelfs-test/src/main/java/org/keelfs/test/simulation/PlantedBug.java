@@ -133,6 +133,26 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "located = located.withBlocks(located.blocks().stream().takeWhile(b -> !b.nodes().isEmpty())"
                             + ".toList(), null); if (awaitedBlock != null && located.blocks().isEmpty()) {"),
             new PlantedBug(
+                    "A partial open is not journaled",
+                    "metadata.namespace.location.PartialOpenLog",
+                    "if (canAppend()) {",
+                    "if (false) {"),
+            new PlantedBug(
+                    "A partial open is forgotten without a trace",
+                    "metadata.namespace.PartialOpenTable",
+                    "index.removeRow(row);",
+                    "index.removeRow(row); if (row > 0) return;"),
+            new PlantedBug(
+                    "A later range ignores the opened version",
+                    "metadata.namespace.location.PartialStreams",
+                    "if (openedVersion == computeVersion(file)) {",
+                    "if (openedVersion != NO_VERSION) {"),
+            new PlantedBug(
+                    "Go and Rust read a replacement with the old length",
+                    "hdfs.reader.ReaderTracker",
+                    "lengths.checkRead(",
+                    "if (located.fileId() == 0) lengths.checkRead("),
+            new PlantedBug(
                     "A stream does not wait for an unreported block",
                     "metadata.namespace.location.ReportProgress",
                     "unaccountedVolume || isRecentShortage(block) || cluster.hasAwaitedNode(block.blockId())",

@@ -244,6 +244,7 @@ final class SimulatedCluster {
                 .with(MembershipSettings.SILENCE_TIMEOUT, "700ms")
                 .with(MembershipSettings.ABSENCE_TIMEOUT, absenceMillis + "ms")
                 .with(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT, 2 * absenceMillis + "ms")
+                .with(NamespaceSettings.PARTIAL_OPEN_CAPACITY, random.nextInt(4) == 0 ? 3 : 500)
                 .with(NamespaceSettings.RETRY_CACHE_CAPACITY, random.nextInt(5) == 0 ? 4 : 500)
                 .with(NamespaceSettings.COMPLETE_TIMEOUT, "2s")
                 .with(NamespaceSettings.TRASH_RETENTION, SharingWorkload.TRASH_RETENTION.toMillis() + "ms")

@@ -101,11 +101,13 @@ final class Workload {
     }
 
     void start() {
-        runningClientCount = CLIENT_COUNT + 1;
+        runningClientCount = CLIENT_COUNT + 2;
         for (int index = 0; index < CLIENT_COUNT; index++) {
             fileClients.add(createClient());
             runClient(fileClients.getLast(), this::runOperation);
         }
+        StreamWorkload streams = new StreamWorkload(cluster, reference, PATHS.subList(0, pathCount));
+        runClient(createClient(), _ -> streams.runOperation());
         DuplicateWorkload duplicates = new DuplicateWorkload(cluster, random);
         // They share a client, because the smallest retry cache has eviction marks for only four.
         runClient(

@@ -89,24 +89,39 @@ public final class ReaderLocations {
 
     /** Returns every block, so that the stream need not fetch any by path, which could name another file by then. */
     LocatedBlocks openWholeFile(int file, GetBlockLocations request, CallContext context) throws ClientException {
-        LocatedBlocks located = locateForStream(file, context, getWait(request, context));
+        boolean usesPlaceholders = hasWholeFilePrefetch(request);
+        LocatedBlocks located = locateForStream(file, context, getWait(request, context), usesPlaceholders);
+        if (!usesPlaceholders && !isFullyLocated(located)) {
+            recordFirstMiss(located, context);
+        }
         // A stream that opens its path again would accept an empty list as its own file, and after that any other.
         return located.blocks().isEmpty() && context.profile().usesHadoopLibrary()
                 ? located.withBlocks(List.of(SENTINEL), null)
                 : located;
     }
 
-    /** Returns every block, for a stream that opens its file by a status call. */
+    /** Makes a stream without placeholders wait in its next open. */
+    private void recordFirstMiss(LocatedBlocks located, CallContext context) {
+        located.blocks().stream()
+                .filter(block -> block.nodes().isEmpty() && reports.mayBeUnreported(block.block()))
+                .findFirst()
+                .ifPresent(block -> waits.recordMiss(context, located.fileId(), block.block()));
+    }
+
+    /** Returns every block, for a stream that opens its file by a status call, which does not show its prefetch size. */
     public LocatedBlocks locateForStream(int file, CallContext context) throws ClientException {
-        return locateForStream(file, context, getWait(context));
+        return locateForStream(file, context, getWait(context), /* usesPlaceholders= */ false);
     }
 
     /**
      * A block that may only be unreported gets placeholder locations and a token that they refuse, which makes the stream ask for
      * that block again and wait (I8). A request for the first block would pass for an open, so without that block there are no
      * placeholders, and the stream waits in its next open.
+     *
+     * @param usesPlaceholders false if the stream's request for a block could pass for that of a recorded open of another version
      */
-    private LocatedBlocks locateForStream(int file, CallContext context, Duration wait) throws ClientException {
+    private LocatedBlocks locateForStream(int file, CallContext context, Duration wait, boolean usesPlaceholders)
+            throws ClientException {
         long fileId = inodes.getFileId(file);
         BlockVersion unlocatedFirstBlock = locator.findUnlocatedBlock(file, 0, 0);
         // libhdfs3 never opens a file again.
@@ -126,9 +141,11 @@ public final class ReaderLocations {
         if (unlocatedFirstBlock != null && reports.mayBeUnreported(unlocatedFirstBlock)) {
             waits.recordMiss(context, fileId, unlocatedFirstBlock);
         }
-        List<NodeLocation> placeholders = located.blocks().getFirst().nodes().stream()
-                .map(NodeLocation::toPlaceholder)
-                .toList();
+        List<NodeLocation> placeholders = usesPlaceholders
+                ? located.blocks().getFirst().nodes().stream()
+                        .map(NodeLocation::toPlaceholder)
+                        .toList()
+                : List.of();
         List<LocatedBlock> blocks = new ArrayList<>(located.blocks());
         blocks.replaceAll(block -> block.nodes().isEmpty() && reports.mayBeUnreported(block.block())
                 ? new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS)
