@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.keelfs.cli.audit.ScratchAuditLog;
 import org.keelfs.cli.support.LoggingConfigurator;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
@@ -17,14 +18,18 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.warmup.LoopbackRouter;
 import org.keelfs.hdfs.warmup.WarmUpClient;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 import org.keelfs.metadata.server.ScratchServer;
 import org.keelfs.metadata.table.NativeTableMemory;
 
 /**
  * Runs client calls against a {@link ScratchServer}, through a temporary router and the real network threads. A
- * standby gets no calls, and would otherwise compile their path while the backlog of all clients arrives.
+ * standby gets no calls, and would otherwise compile their path while the backlog of all clients arrives. They pass the same
+ * layers and ports as real calls, which would otherwise deoptimize that code.
+ *
+ * @param serverConfiguration decides whether and what the server audits
  */
-record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops) {
+record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops, Configuration serverConfiguration) {
     private static final Configuration CONFIGURATION =
             Configuration.of(Map.of(ClusterSettings.CLUSTER_ID.name(), "scratch"));
     private static final int CLIENT_COUNT = 8;
@@ -38,25 +43,34 @@ record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops) {
         ScratchServer server = CompletableFuture.supplyAsync(
                         () -> new ScratchServer(runtime, loop, new NativeTableMemory()), loop)
                 .join();
-        try (LoopbackRouter frontEnd = new LoopbackRouter(
-                rpcEventLoops,
-                CONFIGURATION,
-                NameNodeProtocols.createFileSystemProtocol(CONFIGURATION, server.getClientService()))) {
-            runClients(frontEnd.getAddress(), roundCount, isCancelled);
+        try (ScratchAuditLog auditLog = new ScratchAuditLog();
+                LoopbackRouter frontEnd = new LoopbackRouter(
+                        rpcEventLoops,
+                        CONFIGURATION,
+                        NameNodeProtocols.createFileSystemProtocol(
+                                CONFIGURATION,
+                                auditLog.addAuditLog(
+                                        MetadataServerCommand.addClientLayers(server.getClientService()),
+                                        serverConfiguration)))) {
+            runClients(frontEnd, roundCount, isCancelled);
             return frontEnd.getCallCount();
         } finally {
             CompletableFuture.runAsync(server::close, loop).join();
         }
     }
 
-    private void runClients(InetSocketAddress address, int roundCount, BooleanSupplier isCancelled) throws IOException {
-        try (WarmUpClient superuser = new WarmUpClient(address, 0)) {
+    private void runClients(LoopbackRouter frontEnd, int roundCount, BooleanSupplier isCancelled) throws IOException {
+        try (WarmUpClient superuser = new WarmUpClient(frontEnd.getAddress(), 0)) {
             superuser.prepare();
         }
         Executor pool = runtime.getWorkerPool("warm-up-client", CLIENT_COUNT);
         CompletableFuture.allOf(IntStream.rangeClosed(1, CLIENT_COUNT)
                         .mapToObj(index -> CompletableFuture.runAsync(
-                                () -> runClient(address, index, Math.ceilDiv(roundCount, CLIENT_COUNT), isCancelled),
+                                () -> runClient(
+                                        frontEnd.getAddress(index % 2 == 0 ? ClientPort.JAVA : ClientPort.SHARED),
+                                        index,
+                                        Math.ceilDiv(roundCount, CLIENT_COUNT),
+                                        isCancelled),
                                 pool))
                         .toArray(CompletableFuture[]::new))
                 .join();

@@ -33,6 +33,7 @@ import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.metadata.admin.ClusterAdminService;
+import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.block.ReportWarmUp;
 import org.keelfs.metadata.checkpoint.CheckpointWarmUp;
 import org.keelfs.metadata.server.MetadataServer;
@@ -90,7 +91,7 @@ public final class MetadataServerCommand extends NodeCommand {
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
-                        new ReaderTracker(new FirstMemberSelector(server.getClientService())),
+                        addClientLayers(server.getClientService()),
                         configuration,
                         NodeSettings.getDirectory(configuration, name),
                         getHeldDirectoryPath(runtime)),
@@ -121,13 +122,19 @@ public final class MetadataServerCommand extends NodeCommand {
             RouterCommand.startRouter(RouterCommand.createServerSpec(configuration, context.serverIndex()));
         }
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
-        runtime.getWorkerPool("warm-up", 1).execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops)));
+        runtime.getWorkerPool("warm-up", 1)
+                .execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops, configuration)));
         rpcEventLoops.forEach(server.getHealthMonitor()::watchNetworkThread);
         return new MetadataMonitor(
                 server.getAdminService(),
                 rpcServer::getStatistics,
                 server.getHealthMonitor(),
                 configuration.get(ClusterSettings.METADATA_SERVERS));
+    }
+
+    /** Returns {@code service} behind the layers that adapt calls to their client's profile. */
+    static ClientService addClientLayers(ClientService service) {
+        return new ReaderTracker(new FirstMemberSelector(service));
     }
 
     /**

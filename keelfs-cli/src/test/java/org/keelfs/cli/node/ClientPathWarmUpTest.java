@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.hdfs.warmup.RouterWarmUp;
@@ -17,7 +19,7 @@ class ClientPathWarmUpTest {
 
     private final ProcessRuntime runtime = new ProcessRuntime("test", new ClusterSecret("0123456789abcdef"));
     private final EventLoopGroup eventLoops = NettyTransport.createGroup("rpc", 2);
-    private final ClientPathWarmUp warmUp = new ClientPathWarmUp(runtime, eventLoops);
+    private final ClientPathWarmUp warmUp = new ClientPathWarmUp(runtime, eventLoops, Configuration.of(Map.of()));
 
     @AfterEach
     void stopThreads() {

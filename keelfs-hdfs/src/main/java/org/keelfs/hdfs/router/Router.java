@@ -93,8 +93,11 @@ public final class Router implements AutoCloseable {
     }
 
     public InetSocketAddress getAddress() {
-        return (InetSocketAddress)
-                Objects.requireNonNull(listeners.get(ClientPort.SHARED)).localAddress();
+        return getAddress(ClientPort.SHARED);
+    }
+
+    public InetSocketAddress getAddress(ClientPort port) {
+        return (InetSocketAddress) Objects.requireNonNull(listeners.get(port)).localAddress();
     }
 
     /** From now on, {@code initializer} adds the handlers of each admitted connection that starts with an HTTP request. */
@@ -170,7 +173,8 @@ public final class Router implements AutoCloseable {
     }
 
     private void listen(ClientPort port) throws IOException {
-        InetSocketAddress address = port == ClientPort.SHARED
+        // If the shared port is ephemeral, so are the others.
+        InetSocketAddress address = port == ClientPort.SHARED || spec.address().getPort() == 0
                 ? spec.address()
                 : new InetSocketAddress(
                         spec.address().getAddress(),

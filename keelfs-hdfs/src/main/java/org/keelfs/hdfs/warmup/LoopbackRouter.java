@@ -16,6 +16,7 @@ import org.keelfs.hdfs.router.Router;
 import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 import org.keelfs.metadata.api.proto.ServiceState;
 
 /** A temporary router and its server's front end, on ephemeral loopback ports, so that a warm-up takes the path of real calls. */
@@ -39,7 +40,8 @@ public final class LoopbackRouter implements AutoCloseable {
                     ephemeralAddress,
                     0,
                     secret,
-                    2));
+                    2,
+                    /* clientPortOffset= */ 1));
         } catch (IOException e) {
             listener.close();
             throw e;
@@ -48,6 +50,10 @@ public final class LoopbackRouter implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return router.getAddress();
+    }
+
+    public InetSocketAddress getAddress(ClientPort port) {
+        return router.getAddress(port);
     }
 
     public long getCallCount() {

@@ -52,6 +52,10 @@ public final class WarmUpClient implements AutoCloseable {
         clientName = "DFSClient_warm-up_" + clientIndex;
         byte[] clientId = new byte[CLIENT_ID_BYTES];
         random.nextBytes(clientId);
+        // A Java id is a version 4 UUID. The ids of clients 3 and 4 also fit Rust's form, as one real id in 16 does.
+        clientId[6] = 0x40;
+        clientId[7] = (byte) (clientIndex == 3 || clientIndex == 4 ? 0x40 : 0);
+        clientId[8] = (byte) 0x80;
         connection = new WarmUpConnection(
                 address, clientIndex <= 1 ? ScratchServer.SUPERUSER : "user-" + clientIndex, clientId);
         directories.add("/shared/" + clientIndex);
