@@ -4,8 +4,8 @@ import java.util.regex.Pattern;
 
 /** Validates the user and group names in operators' files. A mistyped name would match nobody, without an error. */
 public final class AccountNames {
-    /** Excludes quotes around the name, the separators of a list, and comments. */
-    private static final Pattern NAME = Pattern.compile("(?!')[^,;#\"`]{1,255}(?<!['\\\\])");
+    /** Excludes quotes around the name, the separators of a list in their full-width forms too, and comments. */
+    private static final Pattern NAME = Pattern.compile("(?!')[^,;#\"`，；、]{1,255}(?<!['\\\\])");
 
     private AccountNames() {}
 

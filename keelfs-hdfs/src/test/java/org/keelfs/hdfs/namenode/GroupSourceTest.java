@@ -54,6 +54,7 @@ class GroupSourceTest {
             strings = {
                 "lab:bob alice",
                 "lab:bob;alice",
+                "lab:bob，alice",
                 "lab:bob\talice",
                 "lab:\"bob,alice\"",
                 "\"lab\":alice",
