@@ -18,4 +18,6 @@ The converse does not hold: a recovery or an empty append can change a stamp, an
 
 **Tests.** `ConditionalDownloadCases`. Every case failed on the earlier gateway.
 
-**Not tested.** Tags across a restored backup.
+Six downloads of 40 MiB were paused for 15 s across an overwrite, or a truncate and an append. Each returned only old bytes, and its tag then got 412. Tags were equal after a cold restart.
+
+**Not tested.** Tags across a restored backup or before finalization. Those six downloads could still read the old replicas, so probably none fetched its list again.
