@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -34,8 +35,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
@@ -64,18 +63,16 @@ class RouterFaultIT {
         cluster.close();
     }
 
-    /** The Java client counts its retries, and the Go client does not. */
-    @ParameterizedTest
-    @CsvSource({"0, 1", "-1, -1"})
-    void fencesDeleteThatWaitedInPausedRouter(int firstRetryCount, int secondRetryCount) throws IOException {
-        Path path = new Path("/created-after-delete" + firstRetryCount);
-        int callId = 10 + firstRetryCount;
+    @Test
+    void fencesDeleteThatWaitedInPausedRouter() throws IOException {
+        Path path = new Path("/created-after-delete");
+        int callId = 10;
         try (Socket first = connect("router-0");
                 Socket second = connect("router-1");
                 FileSystem fileSystem = cluster.createFileSystem()) {
             cluster.pause("router-0");
-            sendDelete(first, path, callId, firstRetryCount);
-            sendDelete(second, path, callId, secondRetryCount);
+            sendDelete(first, path, callId, 0);
+            sendDelete(second, path, callId, 1);
             assertThat(readHeader(second).getStatus()).isEqualTo(RpcStatusProto.SUCCESS);
             fileSystem.mkdirs(path);
 
@@ -83,6 +80,23 @@ class RouterFaultIT {
 
             assertThat(readHeader(first).getErrorMsg()).contains("answered already");
             assertThat(fileSystem.exists(path)).isTrue();
+        }
+    }
+
+    /** Each connection stands for another Go client that has reconnected, and so starts with a later call id. */
+    @Test
+    void runsTheEqualCallsOfGoClientsWithOneId() throws IOException {
+        Path path = new Path("/deleted-by-each-go-client");
+        try (FileSystem fileSystem = cluster.createFileSystem()) {
+            for (String routerName : List.of("router-0", "router-1", "router-0")) {
+                fileSystem.mkdirs(path);
+                try (Socket socket = connect(routerName)) {
+                    sendDelete(socket, path, 9, -1);
+
+                    assertThat(readHeader(socket).getStatus()).isEqualTo(RpcStatusProto.SUCCESS);
+                }
+                assertThat(fileSystem.exists(path)).isFalse();
+            }
         }
     }
 
