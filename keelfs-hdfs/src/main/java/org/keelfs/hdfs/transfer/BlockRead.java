@@ -11,15 +11,13 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.keelfs.core.token.BlockToken;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.token.InvalidTokenException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaReader;
 
 /** READ_BLOCK: sends the whole chunks that cover a range, always with checksums, for the client to verify. */
 final class BlockRead {
     private static final int PACKET_DATA_BYTES = 256 << 10;
-
-    /** The Go and Rust clients can return bytes with a wrong checksum, so the node verifies for every client but this. */
-    private static final String JAVA_CLIENT_NAME_PREFIX = "DFSClient_";
 
     private BlockRead() {}
 
@@ -28,10 +26,9 @@ final class BlockRead {
         long requestedEnd = request.getOffset() + request.getLen();
         disk.setStallHandler(socket::abort);
         try (ReplicaReader reader = openReader(context.replicas(), socket, disk, request, requestedEnd)) {
-            String clientName = request.getHeader().getClientName();
-            boolean javaClient = clientName.startsWith(JAVA_CLIENT_NAME_PREFIX);
-            boolean rustClient = !javaClient
-                    && BlockTransfer.RUST_CLIENT_NAME.matcher(clientName).matches();
+            ClientProfile profile =
+                    ClientProfile.identifyDataClient(request.getHeader().getClientName());
+            boolean rustClient = profile == ClientProfile.RUST;
             // hdfs-native 0.12 and 0.13 verify CRC32 with the parameters of POSIX cksum.
             ChecksumFormat format = rustClient
                     ? new ChecksumFormat(
@@ -40,9 +37,8 @@ final class BlockRead {
                     : reader.getChecksumFormat();
             long startOffset = format.getChunkStart(request.getOffset());
             // Go returns every byte that it gets, and the rest of the last chunk may be unacknowledged.
-            long endOffset = clientName.startsWith(PipelineClient.GO_CLIENT_NAME_PREFIX)
-                    ? requestedEnd
-                    : PacketSender.getChunkEnd(reader, requestedEnd);
+            long endOffset =
+                    profile.returnsBytesBeyondRange() ? requestedEnd : PacketSender.getChunkEnd(reader, requestedEnd);
             BlockOpResponseProto response = BlockOpResponseProto.newBuilder()
                     .setStatus(Status.SUCCESS)
                     .setReadOpChecksumInfo(ReadOpChecksumInfoProto.newBuilder()
@@ -54,7 +50,8 @@ final class BlockRead {
             if (rustClient) {
                 sendToRustClient(context, disk, sender, startOffset, endOffset);
             } else {
-                sender.sendRange(startOffset, endOffset, /* verifiesData= */ !javaClient);
+                // The other libraries can return bytes with a wrong checksum.
+                sender.sendRange(startOffset, endOffset, /* verifiesData= */ !profile.usesHadoopLibrary());
             }
             context.counters().readBytes().add(endOffset - startOffset);
         }

@@ -3,7 +3,6 @@ package org.keelfs.hdfs.transfer;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.util.regex.Pattern;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
@@ -15,6 +14,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockToken;
 import org.keelfs.core.token.InvalidTokenException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
@@ -30,9 +30,6 @@ import org.keelfs.storage.replica.ReplicaWriter;
  */
 final class BlockTransfer {
     private static final int PACKET_DATA_BYTES = 64 << 10;
-
-    /** On data connections, only hdfs-native names itself with a bare UUID. */
-    static final Pattern RUST_CLIENT_NAME = Pattern.compile("[0-9a-f-]{36}");
 
     private BlockTransfer() {}
 
@@ -51,9 +48,8 @@ final class BlockTransfer {
                 throw new InvalidTokenException(
                         "The token for block " + token.blockId() + " does not permit a transfer to " + targetAddress);
             }
-            boolean rustClient = RUST_CLIENT_NAME
-                    .matcher(request.getHeader().getClientName())
-                    .matches();
+            boolean rustClient =
+                    ClientProfile.identifyDataClient(request.getHeader().getClientName()) == ClientProfile.RUST;
             try (ReplicaReader reader = context.replicas().openReader(block, 0)) {
                 if (context.replicas().store().findReplica(block.getBlockId()) == null) {
                     throw new ReplicaException(Reason.NOT_FOUND, reader.getReplica() + " has been deleted");

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.keelfs.metadata.api.ClientProfile;
 
 /**
  * What the writer of a pipeline does when a member leaves it.
@@ -12,11 +13,10 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
  * @param upstreamAddress the client's address on the first member
  */
 record PipelineClient(OpWriteBlockProto request, InetAddress upstreamAddress, InetAddress localAddress) {
-    static final String GO_CLIENT_NAME_PREFIX = "go-hdfs-";
-
     /** Returns false for the Go client, whose write fails at the first error, and so is better off waiting. */
     boolean canRecover() {
-        return !request.getHeader().getClientName().startsWith(GO_CLIENT_NAME_PREFIX);
+        return ClientProfile.identifyDataClient(request.getHeader().getClientName())
+                .canRecoverPipeline();
     }
 
     /**

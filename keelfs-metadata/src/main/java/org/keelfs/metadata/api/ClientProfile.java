@@ -1,5 +1,6 @@
 package org.keelfs.metadata.api;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ public enum ClientProfile {
     JAVA_OR_RUST,
     /** Any other library, such as libhdfs3. */
     OTHER;
+
+    private static final Pattern BARE_UUID = Pattern.compile("[0-9a-f-]{36}");
 
     /**
      * Returns the profile of a caller. The header overrides a declaration that it contradicts, because several libraries read
@@ -56,6 +59,12 @@ public enum ClientProfile {
         };
     }
 
+    /** Like {@link #identifyWriter}, for the name on a connection to a storage node, where hdfs-native sends a bare UUID. */
+    public static ClientProfile identifyDataClient(String clientName) {
+        ClientProfile profile = identifyWriter(clientName);
+        return profile == OTHER && BARE_UUID.matcher(clientName).matches() ? RUST : profile;
+    }
+
     /** Returns whether the client is known to use Hadoop's library. */
     public boolean usesHadoopLibrary() {
         return this == JAVA || this == CONFIGURED_JAVA || this == GATEWAY;
@@ -78,6 +87,36 @@ public enum ClientProfile {
 
     /** Returns whether two processes may have the same client id, so that only the connection tells their calls apart. */
     public boolean mayShareClientId() {
+        return this == GO;
+    }
+
+    /** Returns whether a writer can drop a failed pipeline member and continue. */
+    public boolean canRecoverPipeline() {
+        return this != GO;
+    }
+
+    /** Returns whether a live writer is known either to repair a failed pipeline of its open block, or to have failed with it. */
+    public boolean noticesFailedPipeline() {
+        return usesHadoopLibrary() || this == GO;
+    }
+
+    /** Returns whether a writer may ask for its next block although the last one has failed, or after it has forgotten that block. */
+    public boolean mayMisstateLastBlock() {
+        return this == GO;
+    }
+
+    /** Returns whether every version of the library names an open file by its id, and not only by its path. */
+    public boolean namesFilesById() {
+        return usesHadoopLibrary() || this == RUST;
+    }
+
+    /** Returns whether a pipeline update states the length that the writer has buffered, which no replica need have. */
+    public boolean statesBufferedLength() {
+        return this == RUST;
+    }
+
+    /** Returns whether a reader returns every byte that a storage node sends, also beyond the requested range. */
+    public boolean returnsBytesBeyondRange() {
         return this == GO;
     }
 

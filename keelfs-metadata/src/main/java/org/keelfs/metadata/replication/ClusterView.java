@@ -4,9 +4,9 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReplicaLocations;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.LeaseTable;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.Liveness;
@@ -33,7 +33,8 @@ public record ClusterView(
     /** Returns whether the writer of an open block can append to it without a new stamp. Off the apply thread it is only a hint. */
     boolean mayAppendWithoutNewStamp(long blockId) {
         Lease lease = leases.findLease(blocks.getOwner(blockId));
-        return lease != null && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp();
+        return lease != null
+                && ClientProfile.identifyWriter(lease.getClientName()).mayAppendWithoutNewStamp();
     }
 
     ReplicaVersion getVersion(long blockId) {

@@ -15,13 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest.Fsync;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
 import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.LocatedBlock;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
@@ -45,7 +45,7 @@ final class BlockWriter {
             long fileId,
             String clientName,
             int replication,
-            ClientLibrary library,
+            ClientProfile profile,
             BooleanSupplier death) {
         String getStreamName() {
             return BlockFacts.formatStreamName(clientName, client.getClientId());
@@ -101,7 +101,7 @@ final class BlockWriter {
 
     /** Sets up an append. Only Hadoop's client asks for a new stamp first. */
     CompletableFuture<Done> setUpAppend() {
-        if (session.library() == ClientLibrary.JAVA) {
+        if (session.profile() == ClientProfile.JAVA) {
             return renewPipeline();
         }
         return resumeMembers(acknowledged.generation()).thenCompose(succeeded -> succeeded ? DONE : renewPipeline());
@@ -109,7 +109,7 @@ final class BlockWriter {
 
     /** Replaces the pipeline by one with a new stamp, for an append or after a failure. */
     CompletableFuture<Done> renewPipeline() {
-        if (session.library() == ClientLibrary.GO || pipeline.isEmpty() || recoveryCount++ > MAX_RECOVERY_COUNT) {
+        if (session.profile() == ClientProfile.GO || pipeline.isEmpty() || recoveryCount++ > MAX_RECOVERY_COUNT) {
             return Futures.refuse("no pipeline is left");
         }
         return addReplacement()
@@ -212,7 +212,7 @@ final class BlockWriter {
     /** hdfs-native commits the stamp even after a failed setup, with its buffered length: here a full block. */
     private CompletableFuture<Done> resumeReplicas(BlockVersion renewed) {
         BlockVersion old = acknowledged;
-        boolean rustClient = session.library() == ClientLibrary.RUST;
+        boolean rustClient = session.profile() == ClientProfile.RUST;
         BlockVersion claimed =
                 rustClient ? new BlockVersion(old.blockId(), renewed.generation(), BlockFacts.BLOCK_SIZE) : renewed;
         List<String> memberNames = getNames(pipeline);

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Complete;
@@ -15,7 +16,6 @@ import org.keelfs.metadata.api.ClientRequest.Fsync;
 import org.keelfs.metadata.api.ClientRequest.RenewLease;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.LocatedBlock;
-import org.keelfs.metadata.lease.ClientLibrary;
 
 /** One writer, from its create or append to its close or its death. */
 final class FileWriter {
@@ -71,7 +71,7 @@ final class FileWriter {
                 return finalizeBlock();
             }
             // Hadoop's client records the length at a block's first flush, and later on request. The others never do.
-            return switch (session.library() != ClientLibrary.JAVA ? 1 : firstPacket ? 0 : random.nextInt(4)) {
+            return switch (session.profile() != ClientProfile.JAVA ? 1 : firstPacket ? 0 : random.nextInt(4)) {
                 case 0 ->
                     session.client().call(new Fsync(session.path(), session.fileId(), session.clientName(), endOffset));
                 case 1 -> session.client().call(new RenewLease(session.clientName()));

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Create;
@@ -21,7 +22,6 @@ import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.sim.SimulatedNode;
 
 /** Clients that work on the same few files, so that they overwrite, recover and delete what others are writing. */
@@ -221,7 +221,9 @@ final class Workload {
                 .thenCompose(result -> {
                     FileWriter writer = createWriter(client, path, clientName, result.status(), closes);
                     LocatedBlock block = result.lastBlock();
-                    if (ClientLibrary.of(clientName) == ClientLibrary.GO && block != null && random.nextInt(4) == 0) {
+                    if (ClientProfile.identifyWriter(clientName) == ClientProfile.GO
+                            && block != null
+                            && random.nextInt(4) == 0) {
                         return (random.nextInt(4) > 0 ? writer.closeBeforeSetup(block) : writer.skipFailedBlock(block))
                                 .thenApply(_ -> true);
                     }
@@ -246,7 +248,7 @@ final class Workload {
                         status.fileId(),
                         clientName,
                         status.replication(),
-                        ClientLibrary.of(clientName),
+                        ClientProfile.identifyWriter(clientName),
                         () -> !closes && random.nextInt(24) == 0),
                 reference,
                 disks,

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.block.ClassifiedReplica;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.LeaseRenewals;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
@@ -77,14 +77,14 @@ final class IdleBlockMonitor {
         if (finalized && survivors.size() == 1) {
             return OptionalLong.of(MIN_DURATION_NANOS);
         }
-        ClientLibrary library = ClientLibrary.of(lease.getClientName());
-        boolean writerFailed = !finalized && (library == ClientLibrary.GO || library == ClientLibrary.JAVA);
+        ClientProfile profile = ClientProfile.identifyWriter(lease.getClientName());
+        boolean writerFailed = !finalized && profile.noticesFailedPipeline();
         if (survivors.size() == 1
                 || writerFailed
                 || (lease.getSavedBlockLength() > 0
-                        && library.mayAppendWithoutNewStamp()
+                        && profile.mayAppendWithoutNewStamp()
                         && cluster.needsRecoveryForReaders(blockId, members))) {
-            return OptionalLong.of(library == ClientLibrary.GO ? MIN_FAILED_DURATION_NANOS : MIN_OPEN_DURATION_NANOS);
+            return OptionalLong.of(profile.canRecoverPipeline() ? MIN_OPEN_DURATION_NANOS : MIN_FAILED_DURATION_NANOS);
         }
         return OptionalLong.empty();
     }

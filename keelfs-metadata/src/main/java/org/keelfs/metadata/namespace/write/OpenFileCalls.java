@@ -12,12 +12,12 @@ import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.AppendedFile;
 import org.keelfs.metadata.namespace.CreatedFile;
@@ -150,7 +150,8 @@ public final class OpenFileCalls {
             if (cluster.tryHoldAppend(lastBlockId, call::resumeUnlessAbandoned)) {
                 return null;
             }
-            boolean mayReuseStamp = ClientLibrary.of(request.clientName()).mayAppendWithoutNewStamp();
+            boolean mayReuseStamp =
+                    ClientProfile.identifyWriter(request.clientName()).mayAppendWithoutNewStamp();
             int[] members = mayReuseStamp && blocks.mayHaveDivergentReplicas(lastBlockId)
                     ? prefixCopyCalls.renumberLastBlock(call, file, request.path())
                     : selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName());
@@ -197,7 +198,7 @@ public final class OpenFileCalls {
         int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
         int[] reachable =
                 Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).toArray();
-        return ClientLibrary.of(clientName) == ClientLibrary.GO && reachable.length >= minReplicaCount
+        return !ClientProfile.identifyWriter(clientName).canRecoverPipeline() && reachable.length >= minReplicaCount
                 ? reachable
                 : holders;
     }
@@ -241,10 +242,8 @@ public final class OpenFileCalls {
 
     /** A client that names its file by path would add a block to the next file that it opens there. */
     private static boolean canOmitLastBlock(Append request, CallOutcome outcome) {
-        ClientLibrary library = ClientLibrary.of(request.clientName());
         return outcome.detail() == AppendedFile.NO_REOPENED_BLOCK
-                || library == ClientLibrary.JAVA
-                || library == ClientLibrary.RUST;
+                || ClientProfile.identifyWriter(request.clientName()).namesFilesById();
     }
 
     /**

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
@@ -18,7 +19,6 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
@@ -84,15 +84,16 @@ public final class PipelineCalls {
     public @Nullable LocatedBlock addBlock(Call call, AddBlock request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
         Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
-        ClientLibrary library = ClientLibrary.of(lease.getClientName());
+        ClientProfile profile = ClientProfile.identifyWriter(lease.getClientName());
         // Without a stream id, what looks like a repeat can come from a stream that has lost its lease.
         // After a refused call, Go forgets its finished block.
-        boolean mayBeRepeat = library.mayRetryWithNewCallId() || (library != ClientLibrary.GO && request.fileId() != 0);
+        boolean mayBeRepeat =
+                profile.mayRetryWithNewCallId() || (!profile.mayMisstateLastBlock() && request.fileId() != 0);
         if (mayBeRepeat && isRepeatedAddBlock(lease, request.previous())) {
             return locateOpenBlock(lease);
         }
         long previousLength = getFinalLength(blocks, lease, request.previous());
-        if (library == ClientLibrary.GO && !completions.isOpenBlockFinalized(lease, previousLength)) {
+        if (profile.mayMisstateLastBlock() && !completions.isOpenBlockFinalized(lease, previousLength)) {
             completions.holdCall(file, call);
             return null;
         }
@@ -208,7 +209,7 @@ public final class PipelineCalls {
                 lease.getMinReplicaCount(),
                 Limits.MAX_REPLICATION);
         long length = newBlock.length();
-        if (ClientLibrary.of(lease.getClientName()) == ClientLibrary.RUST) {
+        if (ClientProfile.identifyWriter(lease.getClientName()).statesBufferedLength()) {
             checkReplicasResumed(lease, newBlock, members);
             // hdfs-native sends the length that it has buffered, which no replica need have.
             length = blocks.getLength(blockId);
@@ -280,7 +281,7 @@ public final class PipelineCalls {
      */
     private LocatedBlock refuseRecovery(UpdateBlockForPipeline request, ClientException refusal)
             throws ClientException {
-        if (ClientLibrary.of(request.clientName()) != ClientLibrary.JAVA) {
+        if (!ClientProfile.identifyWriter(request.clientName()).usesHadoopLibrary()) {
             throw refusal;
         }
         if (!refusedRecoveries.isExhausted(request.block().generation())) {
