@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class ClusterClient {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
 
+    /** Outlasts the time for which a server holds an open while it asks an open block's members. */
+    private static final Duration HELD_QUERY_TIMEOUT = Duration.ofSeconds(25);
+
     /** A blocking operation on a storage node's disk. */
     interface StorageOperation<T> {
         T run(SimulatedCluster.StorageProcess process) throws IOException;
@@ -147,7 +150,7 @@ final class ClusterClient {
                 .withProfile(profile);
         CompletableFuture<R> attempt = cluster.remoteCalls.call(
                 machine,
-                timeout,
+                retryCount >= 3 && awaitsMembers(request) ? HELD_QUERY_TIMEOUT : timeout,
                 reply -> frontEnd.apply(requireNonNull(cluster.findServer(machine)))
                         .submit(context, request, reply));
         return Futures.catchRefusal(attempt, refusal -> {
@@ -180,6 +183,13 @@ final class ClusterClient {
                     .sleep(Duration.ofMillis(random.nextInt(1 + 50 * Math.min(retryCount, 10))))
                     .thenCompose(_ -> sendUntilAnswered(request, callId, origin, retryCount + 1));
         });
+    }
+
+    private boolean awaitsMembers(ClientRequest<?> request) {
+        return request instanceof ClientRequest.GetFileInfo open
+                && open.needTokens()
+                && Workload.PATHS.contains(open.path())
+                && reference.getView(open.path()).open();
     }
 
     private static boolean alwaysWritesRecord(ClientRequest<?> request, Object result) {

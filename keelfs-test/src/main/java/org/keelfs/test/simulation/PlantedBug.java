@@ -82,6 +82,11 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "editLog.runWhenCommitted(",
                     "((java.util.concurrent.Executor) Runnable::run).execute("),
             new PlantedBug(
+                    "A reader gets the length of one restarted member",
+                    "metadata.recovery.AnswerClassifier",
+                    "if (!isAcknowledged) {",
+                    "if (!isAcknowledged && !answer.isUsable()) {"),
+            new PlantedBug(
                     "An undo keeps the issued stamps",
                     "metadata.block.BlockTable",
                     "stamps.restoreLastStamp(oldLastStamp);",
@@ -159,9 +164,9 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "false"),
             new PlantedBug(
                     "A reader trusts no single member of an append",
-                    "metadata.namespace.location.BlockLocator",
-                    "cluster.findSessionBefore(node, getOpeningStamp(lease, block))",
-                    "0L"),
+                    "metadata.recovery.AnswerClassifier",
+                    "? answer.isUsable() : answer.isComplete()",
+                    "? answer.isUsable() : answer.isComplete() && !block.mayAppendWithoutNewStamp()"),
             new PlantedBug(
                     "A stale replica counts",
                     "metadata.block.ReplicaLocations",
