@@ -339,7 +339,7 @@ class ForeignDirectoryTest {
                 .setNamespaceId(NAMESPACE_ID)
                 .build());
         new NodeRestorer(machine.start(), journal.configuration, backupPath, epoch)
-                .restore(nodeIndex, SimulatedJournal.DIRECTORY, ByteString.EMPTY);
+                .restore(nodeIndex, SimulatedJournal.DIRECTORY, List.of(ByteString.EMPTY));
         machine.crash();
     }
 

@@ -170,6 +170,11 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     }
 
     @Override
+    public synchronized Replica sealReplica(long blockId) throws ReplicaException {
+        return getReplica(blockId, 0);
+    }
+
+    @Override
     public synchronized Replica finalizeRecovery(long blockId, long recoveryStamp, long length)
             throws ReplicaException {
         require(fenceStampsByBlockId.get(blockId) == recoveryStamp, Reason.FENCED, blockId);

@@ -21,8 +21,7 @@ import picocli.CommandLine.Command;
             BalancerCommand.class,
             DeclareLostCommand.class,
             AcceptMoveCommand.class,
-            RestoreTrashCommand.class,
-            RestoreAppendedCommand.class,
+            DiscardHistoryCommand.class,
             TrustJournalCommand.class,
             UpgradeCommand.class,
         })

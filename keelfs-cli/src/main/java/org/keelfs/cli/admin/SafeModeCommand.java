@@ -180,7 +180,8 @@ final class SafeModeCommand {
                 The metadata was rolled back: %s.
                 - %s replicas (%s) are newer than it, and %s storage nodes have not reported yet.
                 - The changes that this metadata lacks are given up, permanently.
-                - The newer replicas are neither counted nor deleted. Those that Go or Rust only extended can be deleted.
+                - Deleted replicas that its files need return from the storage nodes' trash, and its open files are closed.
+                - The newer replicas stay until 'keelfs admin discard-history'.
                 - If a newer copy of the journal exists, do not proceed: start the cluster from that copy.""".formatted(
                         status.getRollbackEvidence(),
                         Text.formatCount(status.getFutureReplicas()),

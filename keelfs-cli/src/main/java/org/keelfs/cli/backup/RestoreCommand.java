@@ -1,6 +1,5 @@
 package org.keelfs.cli.backup;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,10 +16,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.journal.node.NodeRestorer;
-import org.keelfs.metadata.editlog.EditRecords;
-import org.keelfs.metadata.proto.EditRecord;
-import org.keelfs.metadata.proto.RollbackDetected;
-import org.keelfs.metadata.proto.SafeModeEdit;
+import org.keelfs.metadata.restore.RestoreRecords;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +28,7 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         description = {
             "Fills the empty directories of stopped journal nodes from a backup. It never overwrites data.",
+            "A backup of an earlier release is raised to feature version 4, so every node must run this release.",
             "The cluster then holds safe mode until 'keelfs admin safemode override-rollback' starts a new incarnation."
         })
 final class RestoreCommand implements Callable<Integer> {
@@ -88,27 +85,19 @@ final class RestoreCommand implements Callable<Integer> {
             restorer.checkTarget(nodeIndex, getDirectory(configuration, nodeIndex));
         }
         for (int nodeIndex : nodeIndexes) {
-            restorer.restore(nodeIndex, getDirectory(configuration, nodeIndex), createRestoreRecord(summary));
+            restorer.restore(
+                    nodeIndex,
+                    getDirectory(configuration, nodeIndex),
+                    RestoreRecords.createRecords(summary.describe()));
         }
         output.print(summary, _ -> """
                 Restored %s from the %s.
                 When all journal nodes are restored, start the cluster, wait for the storage nodes to report, and run
-                'keelfs admin safemode override-rollback', 'keelfs admin restore-trash' and 'keelfs admin restore-appended'.""".formatted(
+                'keelfs admin safemode override-rollback'.""".formatted(
                 nodeIndexes.stream().map(NodeKind.JOURNAL_NODE::getNodeName).toList(), summary.describe()));
     }
 
     private static Path getDirectory(Configuration configuration, int nodeIndex) {
         return NodeSettings.getDirectory(configuration, NodeKind.JOURNAL_NODE.getNodeName(nodeIndex));
-    }
-
-    /** Holds safe mode even if no storage node has evidence of the rollback yet. It is the same on every node. */
-    private static ByteString createRestoreRecord(BackupSummary summary) {
-        return EditRecord.newBuilder()
-                .setFormatVersion(EditRecords.FORMAT_VERSION)
-                .setSafeMode(SafeModeEdit.newBuilder()
-                        .setRollbackDetected(RollbackDetected.newBuilder()
-                                .setEvidence("the journal was restored from the " + summary.describe())))
-                .build()
-                .toByteString();
     }
 }

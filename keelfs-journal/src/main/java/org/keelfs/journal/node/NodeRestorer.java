@@ -21,7 +21,7 @@ import org.keelfs.journal.protocol.Positions;
 /**
  * Fills the empty directories of journal nodes from a backup. Every method blocks.
  *
- * <p>The restored log ends with one record in a new epoch, which must be above every epoch of the replaced journal. No
+ * <p>The restored log ends with records in a new epoch, which must be above every epoch of the replaced journal. No
  * old high-water mark is then ahead of it, and a node that still has the replaced journal refuses to run.
  */
 public final class NodeRestorer {
@@ -75,16 +75,16 @@ public final class NodeRestorer {
     /**
      * Copies the backup. The state file is written last, so a node does not start from a failed restore.
      *
-     * @param record what follows the backup's last record; it must be the same on every node
+     * @param records what follows the backup's last record; they must be the same on every node
      */
-    public void restore(int nodeIndex, Path path, ByteString record) throws IOException {
+    public void restore(int nodeIndex, Path path, List<ByteString> records) throws IOException {
         disk.createDirectories(path);
         try (HeldDirectory target = disk.holdDirectory(path)) {
-            restore(target, new NodeDirectory(target, configuration, nodeIndex, path), record);
+            restore(target, new NodeDirectory(target, configuration, nodeIndex, path), records);
         }
     }
 
-    private void restore(Disk target, NodeDirectory directory, ByteString record) throws IOException {
+    private void restore(Disk target, NodeDirectory directory, List<ByteString> records) throws IOException {
         directory.requireEmpty();
         try (var _ = target.lockDirectory(directory.getPath())) {
             if (manifest.getCheckpointTransactionId() > 0) {
@@ -94,7 +94,7 @@ public final class NodeRestorer {
                                 manifest.getCheckpointTransactionId());
             }
             StoredNodeState.Builder state = directory.createState(random.nextLong());
-            Position end = importLog(target, directory.getLogDirectory(), state.getFrameSalt(), record);
+            Position end = importLog(target, directory.getLogDirectory(), state.getFrameSalt(), records);
             directory
                     .getStateFile()
                     .initialize(state.setLogBase(manifest.getLogBase())
@@ -106,13 +106,14 @@ public final class NodeRestorer {
         }
     }
 
-    private Position importLog(Disk target, Path logDirectory, long frameSalt, ByteString record) throws IOException {
+    private Position importLog(Disk target, Path logDirectory, long frameSalt, List<ByteString> records)
+            throws IOException {
         try (LogImporter log = new LogImporter(target, logDirectory, frameSalt, manifest.getLogBase())) {
             for (int fileIndex = 0; fileIndex < manifest.getLogFileCount(); fileIndex++) {
                 log.writeSegment(backup.readLogFile(fileIndex));
             }
             log.writeSegment(List.of(Positions.startBatch(epoch, manifest.getLogEnd())
-                    .addRecords(record)
+                    .addAllRecords(records)
                     .build()));
             return log.getLast();
         }

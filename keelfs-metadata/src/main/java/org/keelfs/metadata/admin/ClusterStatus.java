@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.keelfs.core.runtime.Clock;
@@ -114,8 +115,12 @@ public final class ClusterStatus {
                                         + "\"); 'keelfs admin safemode leave' ends it"),
                 createCondition(
                         "rollback",
-                        rollbackEvidence == null,
-                        rollbackEvidence == null ? "none detected" : rollbackEvidence));
+                        rollbackEvidence == null && !state.restoring(),
+                        Objects.requireNonNullElse(
+                                rollbackEvidence,
+                                state.restoring()
+                                        ? "accepted; replicas are returning from the storage nodes' trash"
+                                        : "none detected")));
     }
 
     private static ExitCondition createCondition(String name, boolean met, String detail) {
@@ -133,7 +138,10 @@ public final class ClusterStatus {
             olderSample = newerSample;
             newerSample = sample;
         }
-        if (!state.isOn() || state.startupPhase() == SafeModeStatus.StartupPhase.LOADING || state.needsOperator()) {
+        if (!state.isOn()
+                || state.startupPhase() == SafeModeStatus.StartupPhase.LOADING
+                || state.needsOperator()
+                || state.restoring()) {
             return OptionalLong.empty();
         }
         long graceMillis = state.remainingGracePeriod().toMillis();

@@ -7,7 +7,6 @@ import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.block.ReplicaScanner;
-import org.keelfs.metadata.block.Verdict;
 
 /** Counts the replicas that are newer than the metadata, on a worker and only on demand. Apply thread only. */
 public final class FutureReplicaCounter {
@@ -37,12 +36,7 @@ public final class FutureReplicaCounter {
     }
 
     private void scanReplicas() {
-        LongSummaryStatistics lengths = new LongSummaryStatistics();
-        scanner.visitReplicasNotCurrent(classified -> {
-            if (classified.verdict() == Verdict.UNKNOWN) {
-                lengths.accept(classified.replica().length());
-            }
-        });
+        LongSummaryStatistics lengths = scanner.summarizeUnknownReplicas();
         applyLoop.execute(() -> {
             latestCount = new Count(lengths.getCount(), lengths.getSum());
             scanning = false;

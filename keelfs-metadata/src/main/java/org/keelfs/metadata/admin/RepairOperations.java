@@ -2,24 +2,19 @@ package org.keelfs.metadata.admin;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
-import java.util.List;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.BlockReport;
 import org.keelfs.metadata.admin.proto.BlockReportRequest;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
-import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
-import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.editlog.EditLog;
-import org.keelfs.metadata.membership.RosterNode;
-import org.keelfs.metadata.namespace.write.BlockReplacer;
-import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
+import org.keelfs.metadata.restore.RestoreManager;
 
 /** The operator calls about storage nodes and blocks. Only the active server answers them. */
 public final class RepairOperations {
@@ -38,12 +33,13 @@ public final class RepairOperations {
     public static final AdminOperation<Empty, ActionResult> PREVIEW_BLOCK_LOSS =
             new AdminOperation<>("preview-block-loss", Empty.parser(), ActionResult.parser());
 
-    public static final AdminOperation<RestoreTrashRequest, ActionResult> RESTORE_TRASH =
-            new AdminOperation<>("restore-trash", RestoreTrashRequest.parser(), ActionResult.parser());
+    /** Lets the replicas that only other backups need be deleted. */
+    public static final AdminOperation<Empty, ActionResult> DISCARD_HISTORY =
+            new AdminOperation<>("discard-history", Empty.parser(), ActionResult.parser());
 
-    /** Recovers the blocks that were appended to in the history that a restore has discarded. */
-    public static final AdminOperation<RestoreAppendedRequest, ActionResult> RESTORE_APPENDED =
-            new AdminOperation<>("restore-appended", RestoreAppendedRequest.parser(), ActionResult.parser());
+    /** Checks that {@link #DISCARD_HISTORY} is allowed, and describes its consequences. */
+    public static final AdminOperation<Empty, ActionResult> PREVIEW_HISTORY_DISCARD =
+            new AdminOperation<>("preview-history-discard", Empty.parser(), ActionResult.parser());
 
     public static final AdminOperation<FsckRequest, FsckReport> FSCK =
             new AdminOperation<>("fsck", FsckRequest.parser(), FsckReport.parser());
@@ -70,26 +66,19 @@ public final class RepairOperations {
             AdminHandlers handlers,
             ClusterView cluster,
             EditLog editLog,
-            OrderSender orders,
             BlockRecovery recovery,
-            BlockReplacer replacer,
+            RestoreManager restore,
             RepairManager repair,
             RepairReports reports) {
         new BalancerOperations(cluster, editLog, repair.getBalancer()).addHandlers(handlers);
-        ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders, recovery);
+        ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, recovery);
+        HistoryActions historyActions = new HistoryActions(cluster, editLog, restore);
         handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
                 .add(ACCEPT_MOVE, new NodeMoves(cluster, editLog))
                 .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
                 .add(PREVIEW_BLOCK_LOSS, (_, _, reply) -> reply.succeed(replicaActions.describeBlockLoss()))
-                .add(
-                        RESTORE_TRASH,
-                        (operator, request, reply) ->
-                                replicaActions.restoreTrash(operator, request, reports.findUnavailableNodes(), reply))
-                .add(
-                        RESTORE_APPENDED,
-                        (operator, request, reply) -> new AppendedBlockRestore(
-                                        cluster, editLog, replacer, reports.findUnavailableNodes(), reply)
-                                .start(operator, request))
+                .add(DISCARD_HISTORY, (operator, _, reply) -> reply.succeed(historyActions.discardHistory(operator)))
+                .add(PREVIEW_HISTORY_DISCARD, (_, _, reply) -> historyActions.describeDiscard(reply))
                 .add(
                         PROBE_JOURNAL,
                         (_, _, reply) -> reply.succeed(Int64Value.of(
@@ -102,15 +91,6 @@ public final class RepairOperations {
 
     static ActionResult createResult(String summary) {
         return ActionResult.newBuilder().setSummary(summary).build();
-    }
-
-    /** Returns the sentences that end the error message of a restore that could not search {@code nodes}. */
-    static String describeSkippedNodes(List<RosterNode> nodes) {
-        return nodes.isEmpty()
-                ? ""
-                : " Skipped unavailable volumes of " + NodeSelections.formatNames(nodes)
-                        + ". Start these nodes, run 'keelfs admin accept-move' for those that have moved, or declare them lost."
-                        + " Then run this command again.";
     }
 
     /** Returns a record whose audit entry is {@code description}. */

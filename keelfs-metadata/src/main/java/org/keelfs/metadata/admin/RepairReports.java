@@ -171,17 +171,6 @@ public final class RepairReports {
         return maxListedCount;
     }
 
-    /** Returns the nodes whose replicas a restore cannot see: those with an awaited volume or an unaccepted move. */
-    List<RosterNode> findUnavailableNodes() {
-        BitSet nodeIndexes = new BitSet();
-        streamAwaitedVolumes().forEach(volume -> nodeIndexes.set(volume.nodeIndex()));
-        return cluster.roster().getNodes().stream()
-                .filter(node -> nodeIndexes.get(node.index())
-                        || (!cluster.liveness().isResponsive(node.index())
-                                && cluster.liveness().findRequestedAddress(node).isPresent()))
-                .toList();
-    }
-
     private BitSet findAwaitedVolumes() {
         BitSet awaitedVolumes = new BitSet();
         streamAwaitedVolumes().forEach(volume -> awaitedVolumes.set(volume.index()));

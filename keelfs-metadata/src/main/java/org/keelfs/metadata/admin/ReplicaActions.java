@@ -1,26 +1,21 @@
 package org.keelfs.metadata.admin;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
 import java.util.Locale;
-import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.metadata.admin.proto.ActionResult;
-import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.block.ReplicaScanner;
 import org.keelfs.metadata.editlog.EditLog;
-import org.keelfs.metadata.membership.RosterNode;
-import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.BlocksDeclaredLost;
 import org.keelfs.metadata.proto.SafeModeEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 
-/** The operator actions on blocks: accepting their loss, and restoring deleted replicas. Apply thread only. */
-record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, BlockRecovery recovery) {
+/** The operator action that accepts the loss of blocks. Apply thread only. */
+record ReplicaActions(ClusterView cluster, EditLog editLog, BlockRecovery recovery) {
     private static final int MAX_BLOCKS_PER_RECORD = 50_000;
 
     ActionResult describeBlockLoss() throws ClientException {
@@ -45,40 +40,6 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
                     cluster, operator, "declare-lost missing replicas of " + openBlockCount + " open blocks"));
         }
         declareNextBlocksLost(operator, 0, reply);
-    }
-
-    void restoreTrash(
-            Operator operator,
-            RestoreTrashRequest request,
-            List<RosterNode> unavailableNodes,
-            Reply<ActionResult> reply)
-            throws ClientException {
-        if (request.getBlockIdsCount() > OrderProtocol.MAX_BLOCKS_PER_ORDER) {
-            throw new ClientException(
-                    ErrorKind.INVALID_ARGUMENT,
-                    "at most " + OrderProtocol.MAX_BLOCKS_PER_ORDER + " blocks can be named, got "
-                            + request.getBlockIdsCount());
-        }
-        if (cluster.safeMode().getStatus().rollbackEvidence() != null) {
-            throw new ClientException(
-                    ErrorKind.INVALID_ARGUMENT,
-                    "the metadata was rolled back, so storage nodes can refuse this server's orders; run"
-                            + " 'keelfs admin safemode override-rollback' first");
-        }
-        List<RosterNode> selectedNodes = NodeSelections.resolveNodes(cluster.roster(), request.getNodes());
-        List<RosterNode> nodes = selectedNodes.isEmpty()
-                ? cluster.roster().getNodes().stream()
-                        .filter(node -> cluster.liveness().isResponsive(node.index()))
-                        .toList()
-                : selectedNodes;
-        if (nodes.isEmpty()) {
-            throw new ClientException(ErrorKind.IO, "no storage node is reachable");
-        }
-        editLog.append(RepairOperations.createRecord(cluster, operator, "trash restore on " + nodes.size() + " nodes"));
-        List<RosterNode> skippedNodes = unavailableNodes.stream()
-                .filter(node -> selectedNodes.isEmpty() || selectedNodes.contains(node))
-                .toList();
-        new TrashRestore(cluster, editLog, orders, nodes, skippedNodes, reply).start(request.getBlockIdsList());
     }
 
     private void requireAllVolumesAccounted() throws ClientException {

@@ -10,7 +10,7 @@ import org.keelfs.metadata.table.TableMemory;
  *
  * <pre>
  * offset  bytes  field
- *      0      8  stamp &lt;&lt; 8 | seal &lt;&lt; 3 | declared lost &lt;&lt; 2 | state
+ *      0      8  stamp &lt;&lt; 8 | pinned stamp &lt;&lt; 7 | seal &lt;&lt; 3 | declared lost &lt;&lt; 2 | state
  *      8      8  replication &lt;&lt; 48 | length
  *     16      4  reuse count
  *     20      4  next slot: in the file, or in the free list
@@ -41,6 +41,8 @@ final class BlockRows {
     private static final int STATE_MASK = 3;
     private static final int DECLARED_LOST = 4;
     private static final int SEAL = 8;
+    private static final int PINNED_STAMP = 128;
+    private static final int STAMP_FLAGS = SEAL | PINNED_STAMP;
     private static final int ORIGINAL_MEMBERS_ONLY = 1 << 16;
 
     private final RowTable table;
@@ -68,7 +70,7 @@ final class BlockRows {
 
     /** Returns whether the block {@link #isExpected} with this version. A stamp identifies its block (I6). */
     boolean isExpectedWith(int slot, long stamp, long length) {
-        return (table.getLong(slot, STAMP_OFFSET) & ~SEAL) == (stamp << STAMP_SHIFT | CLOSED)
+        return (table.getLong(slot, STAMP_OFFSET) & ~STAMP_FLAGS) == (stamp << STAMP_SHIFT | CLOSED)
                 && getLength(slot) == length;
     }
 
@@ -146,10 +148,18 @@ final class BlockRows {
         table.putLong(slot, STAMP_OFFSET, table.getLong(slot, STAMP_OFFSET) | SEAL);
     }
 
-    /** Also withdraws a declaration of loss. A new {@code stamp} clears the seal flag. */
+    boolean hasPinnedStamp(int slot) {
+        return (table.getLong(slot, STAMP_OFFSET) & PINNED_STAMP) != 0;
+    }
+
+    void pinStamp(int slot) {
+        table.putLong(slot, STAMP_OFFSET, table.getLong(slot, STAMP_OFFSET) | PINNED_STAMP);
+    }
+
+    /** Also withdraws a declaration of loss. A new {@code stamp} clears the seal flag and the pin. */
     void setVersion(int slot, int state, long stamp, long length) {
-        int flag = hasSealFlag(slot) && getStamp(slot) == stamp ? SEAL : 0;
-        table.putLong(slot, STAMP_OFFSET, stamp << STAMP_SHIFT | flag | state);
+        long flags = getStamp(slot) == stamp ? table.getLong(slot, STAMP_OFFSET) & STAMP_FLAGS : 0;
+        table.putLong(slot, STAMP_OFFSET, stamp << STAMP_SHIFT | flags | state);
         setLength(slot, length);
     }
 

@@ -120,6 +120,11 @@ public final class BlockTable implements DurableState {
         return blockCount;
     }
 
+    /** Returns the number of closed blocks, with those that are declared lost. */
+    public long getClosedBlockCount() {
+        return blockCount - pipelinesBySlot.size();
+    }
+
     /** Returns the number of closed blocks that no operator has declared lost. */
     public long getExpectedBlockCount() {
         return expectedBlockCount;
@@ -174,11 +179,9 @@ public final class BlockTable implements DurableState {
         return rows.hasSealFlag(BlockId.getSlot(blockId)) || isFromBeforeRestore(blockId);
     }
 
-    /** Returns whether an open block is known to have been open in the restored backup. Before feature version 3 it is false. */
+    /** Returns whether an open block is from before a restore, and no append of feature version 3 has reopened it since. */
     public boolean wasOpenAtBackup(long blockId) {
-        return featureVersion.isAtLeast(FeatureVersion.V3)
-                && isFromBeforeRestore(blockId)
-                && !rows.hasSealFlag(BlockId.getSlot(blockId));
+        return isFromBeforeRestore(blockId) && !rows.hasSealFlag(BlockId.getSlot(blockId));
     }
 
     /** Returns whether the block's committed stamp is of an earlier incarnation. */
@@ -371,6 +374,17 @@ public final class BlockTable implements DurableState {
         endRowChange(slot);
     }
 
+    /**
+     * Makes only replicas with exactly the committed stamp current, once this open block of an earlier incarnation is closed. Its
+     * length was taken from such a replica, and one with a later stamp can end with other bytes.
+     */
+    public void pinStamp(long blockId) {
+        int slot = requireOpenSlot(blockId);
+        beginRowChange(slot);
+        rows.pinStamp(slot);
+        endRowChange(slot);
+    }
+
     /** Seals a closed block at {@code length}, which is from 1 to its own. Its replicas stay current. */
     public void sealPrefix(long blockId, long length) {
         int slot = requireSlot(blockId);
@@ -480,7 +494,8 @@ public final class BlockTable implements DurableState {
                 .setLastFreeSlot(lastFreeSlot)
                 .setBlockCount(blockCount)
                 .setExpectedBlockCount(expectedBlockCount)
-                .addAllLastStamps(stamps.save());
+                .addAllLastStamps(stamps.save())
+                .setHistoryDiscarded(stamps.isHistoryDiscarded());
         List<Pipeline> pipelines = new ArrayList<>(pipelinesBySlot.values());
         List<ReplacedBlock> replacedBlocks = new ArrayList<>(replacedBlocksById.values());
         return () -> {
@@ -511,6 +526,9 @@ public final class BlockTable implements DurableState {
         blockCount = section.getBlockCount();
         expectedBlockCount = section.getExpectedBlockCount();
         stamps.load(section.getLastStampsList());
+        if (section.getHistoryDiscarded()) {
+            stamps.discardHistory();
+        }
         for (BlockTableSection.ReplacedBlock block : section.getReplacedBlocksList()) {
             replacedBlocksById.put(
                     block.getBlockId(), new ReplacedBlock(block.getBlockId(), block.getStamp(), block.getLength()));

@@ -2,6 +2,7 @@ package org.keelfs.metadata.block;
 
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,19 +41,44 @@ public final class ReplicaLocations {
     }
 
     /**
-     * Returns whether a node may serve {@code classified}: it is current, or a member of an open block has continued it after the
-     * backup that the metadata is restored from. A skipped incarnation may have appended other bytes to a shorter replica.
+     * Returns whether a node may serve {@code classified}: it is current, or it continues an open block of a restored backup. Until
+     * the restore is accepted, only a pipeline member's later stamp shows that.
      */
     public boolean isReadable(ClassifiedReplica classified) {
-        if (classified.verdict() != Verdict.UNKNOWN) {
-            return classified.verdict() == Verdict.CURRENT;
-        }
         Replica replica = classified.replica();
-        return replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
-                && blocks.exists(replica.blockId())
-                && Ints.contains(blocks.getMembers(replica.blockId()), classified.nodeIndex())
-                && replica.stamp() > blocks.getStamp(replica.blockId())
-                && blocks.getStampCounter().continuesThisHistory(replica.stamp());
+        long blockId = replica.blockId();
+        if (classified.verdict() == Verdict.CURRENT) {
+            return true;
+        }
+        if (replica.status() == ReplicaStatus.REPLICA_STATUS_CORRUPT
+                || !blocks.exists(blockId)
+                || !blocks.isOpen(blockId)
+                || replica.stamp() < blocks.getStamp(blockId)
+                || !blocks.getStampCounter().continuesThisHistory(replica.stamp())) {
+            return false;
+        }
+        return blocks.wasOpenAtBackup(blockId)
+                || (classified.verdict() == Verdict.UNKNOWN
+                        && Ints.contains(blocks.getMembers(blockId), classified.nodeIndex()));
+    }
+
+    /** Returns whether an intact replica with {@code stamp} and {@code length} would be current for a sealed block. */
+    public boolean wouldBeCurrent(long blockId, long stamp, long length) {
+        return sealedBlocks.isPrefixOf(
+                getMapSlot(blockId), new Replica(0, blockId, stamp, length, ReplicaStatus.REPLICA_STATUS_FINALIZED));
+    }
+
+    /** Returns the nodes whose current replica is newer than the restored block, until an operator discards that history. */
+    public IntList findNodesWithNewerReplica(long blockId) {
+        int slot = getMapSlot(blockId);
+        if (!sealedBlocks.isOfEarlierIncarnation(slot) || findIrregularSlot(slot, slot + 1) < 0) {
+            return IntList.of();
+        }
+        return IntArrayList.toList(getReplicas(blockId).stream()
+                .filter(classified -> classified.verdict() == Verdict.CURRENT
+                        && sealedBlocks.isKeptForBackups(slot, classified.replica()))
+                .mapToInt(ClassifiedReplica::nodeIndex)
+                .distinct());
     }
 
     public void addBlockReportListener(BlockReportListener listener) {
@@ -157,6 +183,11 @@ public final class ReplicaLocations {
         }
     }
 
+    /** Returns an upper bound on the irregular slots, which can lie beyond the block table's. */
+    public int getIrregularSlotLimit() {
+        return map.getIrregularSlotLimit();
+    }
+
     /**
      * Returns the first irregular slot in {@code [fromSlot, toSlot)}, or -1. Every slot with a replica that is not
      * current, other than a finalized replica of an open block, is irregular.
@@ -182,11 +213,10 @@ public final class ReplicaLocations {
         if (state == BlockRows.UNUSED
                 || blockId < 0
                 || BlockId.getReuseCount(blockId) > rows.getReuseCount(slot)
-                || !blocks.getStampCounter().isIssued(replica.stamp())) {
-            return Verdict.UNKNOWN;
-        }
-        if (replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT && blocks.isExtendedAfterBackup(replica)) {
-            return Verdict.UNKNOWN;
+                || !(blocks.getStampCounter().isIssued(replica.stamp()) || sealedBlocks.isOutdated(slot, replica))
+                || (replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
+                        && blocks.isExtendedAfterBackup(replica))) {
+            return blocks.getStampCounter().isDiscarded(replica.stamp()) ? Verdict.OBSOLETE : Verdict.UNKNOWN;
         }
         if (state == BlockRows.DELETED || blockId != rows.getBlockId(slot)) {
             return Verdict.OBSOLETE;

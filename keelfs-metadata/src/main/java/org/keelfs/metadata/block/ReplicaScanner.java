@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -76,6 +76,17 @@ public final class ReplicaScanner {
         visitIrregularSlots(0, visitSlotsBeyondTable(visitor), visitor);
     }
 
+    /** Returns the count and the lengths of the replicas that no applied record explains. */
+    public LongSummaryStatistics summarizeUnknownReplicas() {
+        LongSummaryStatistics lengths = new LongSummaryStatistics();
+        visitReplicasNotCurrent(classified -> {
+            if (classified.verdict() == Verdict.UNKNOWN) {
+                lengths.accept(classified.replica().length());
+            }
+        });
+        return lengths;
+    }
+
     /** Returns the first {@code maxBlockCount} blocks that count toward safe mode and have no current replica. */
     public LongList findUncoveredBlocks(int maxBlockCount) {
         LongList blockIds = new LongArrayList();
@@ -87,41 +98,6 @@ public final class ReplicaScanner {
             }
         }
         return blockIds;
-    }
-
-    /** Returns the first {@code maxBlockCount} blocks from {@code fromSlot} on that are from before a restore, and open or uncovered. */
-    public LongList findOpenOrUncoveredRestoredBlocks(int fromSlot, int maxBlockCount) {
-        LongList blockIds = new LongArrayList();
-        BlockRows rows = blocks.getRows();
-        int slotCount = blocks.getSlotCount();
-        for (int slot = fromSlot; slot < slotCount && blockIds.size() < maxBlockCount; slot++) {
-            if ((rows.getState(slot) == BlockRows.OPEN
-                            || (rows.isExpected(slot) && !map.isCovered(slot, map.getWord(slot))))
-                    && blocks.isFromBeforeRestore(rows.getBlockId(slot))) {
-                blockIds.add(rows.getBlockId(slot));
-            }
-        }
-        return blockIds;
-    }
-
-    /** Returns the replicas that may start with a closed block's bytes, because a discarded history appended to it. */
-    public List<ClassifiedReplica> findAppendedReplicas() {
-        List<ClassifiedReplica> replicas = new ArrayList<>();
-        visitReplicasNotCurrent(classified -> {
-            if (mayBeAppended(classified.replica())) {
-                replicas.add(classified);
-            }
-        });
-        return replicas;
-    }
-
-    /** Some clients append without a new stamp. The node checks the length, which a report can understate. */
-    private boolean mayBeAppended(Replica replica) {
-        BlockRows rows = blocks.getRows();
-        int slot = locations.getMapSlot(replica.blockId());
-        return rows.getState(slot) == BlockRows.CLOSED
-                && rows.getBlockId(slot) == replica.blockId()
-                && replica.stamp() >= rows.getStamp(slot);
     }
 
     /** Returns the slot count from which it visited. */

@@ -34,8 +34,29 @@ final class SealedBlocks {
         return isSealed(slot)
                 && replica.blockId() == rows.getBlockId(slot)
                 && replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
-                && replica.stamp() >= rows.getStamp(slot)
+                && (rows.hasPinnedStamp(slot)
+                        ? replica.stamp() == rows.getStamp(slot)
+                        : replica.stamp() >= rows.getStamp(slot))
                 && replica.length() >= rows.getLength(slot)
                 && stamps.continuesThisHistory(replica.stamp());
+    }
+
+    /**
+     * Returns whether {@code replica} is a corrupt or superseded one of the sealed block in {@code slot}, even if only a discarded
+     * history has issued its stamp. The block's own replicas have all of its saved bytes that are intact.
+     */
+    boolean isOutdated(int slot, Replica replica) {
+        long stamp = rows.getStamp(slot);
+        return isSealed(slot)
+                && replica.blockId() == rows.getBlockId(slot)
+                && StampCounter.getIncarnation(replica.stamp()) == StampCounter.getIncarnation(stamp)
+                && (replica.stamp() <= stamp || replica.status() == ReplicaStatus.REPLICA_STATUS_CORRUPT);
+    }
+
+    /** Returns whether the current {@code replica} has more than the block in {@code slot}, which a newer backup may need. */
+    boolean isKeptForBackups(int slot, Replica replica) {
+        return isOfEarlierIncarnation(slot)
+                && !stamps.isHistoryDiscarded()
+                && (replica.stamp() > rows.getStamp(slot) || replica.length() > rows.getLength(slot));
     }
 }

@@ -3,7 +3,6 @@ package org.keelfs.metadata.block;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.keelfs.core.order.proto.RestoreOrder.StampRange;
 
 /**
  * Issues generation stamps, whose bits above 48 are the incarnation. Each accepted restore of old metadata starts a new
@@ -19,6 +18,7 @@ public final class StampCounter {
     private volatile long[] finalStamps = {};
 
     private volatile long lastStamp;
+    private volatile boolean historyDiscarded;
 
     StampCounter() {}
 
@@ -33,6 +33,26 @@ public final class StampCounter {
 
     public long getLastStamp() {
         return lastStamp;
+    }
+
+    /** Returns a value above every stamp of an earlier incarnation, and below every stamp of this one. */
+    public long getIncarnationStart() {
+        return (long) getIncarnation() << INCARNATION_SHIFT;
+    }
+
+    /** Returns whether {@code stamp} is of an earlier incarnation, and an operator has since given up the other backups. */
+    public boolean isDiscarded(long stamp) {
+        // The flag is cleared before the incarnation rises, so it is read last.
+        return getIncarnation(stamp) < getIncarnation() && historyDiscarded;
+    }
+
+    /** Makes {@link #isDiscarded} true until the next incarnation. Called while an edit record is applied. */
+    public void discardHistory() {
+        historyDiscarded = true;
+    }
+
+    boolean isHistoryDiscarded() {
+        return historyDiscarded;
     }
 
     /** Returns whether a record that this server has applied issued {@code stamp}. */
@@ -62,30 +82,8 @@ public final class StampCounter {
      * Returns whether {@code stamp} is of the current or an ended incarnation. Before feature version 4, any other incarnation can have
      * appended other bytes to a shorter version of a block.
      */
-    boolean continuesThisHistory(long stamp) {
+    public boolean continuesThisHistory(long stamp) {
         return getIncarnation(stamp) == getIncarnation() || isOfEndedIncarnation(stamp);
-    }
-
-    /** Returns the stamps for which {@link #isIssued} holds, as one possibly empty range for each incarnation. */
-    public List<StampRange> getIssuedRanges() {
-        return save().stream()
-                .map(stamp -> StampRange.newBuilder()
-                        .setFirst(((long) getIncarnation(stamp) << INCARNATION_SHIFT) + 1)
-                        .setLast(stamp)
-                        .build())
-                .toList();
-    }
-
-    /** Returns the stamps for which {@link #isOfEndedIncarnation} holds. */
-    public List<StampRange> getEndedIncarnationRanges() {
-        return LongStream.range(0, finalStamps.length)
-                .map(incarnation -> incarnation << INCARNATION_SHIFT)
-                .filter(this::isOfEndedIncarnation)
-                .mapToObj(first -> StampRange.newBuilder()
-                        .setFirst(first)
-                        .setLast(first + (1L << INCARNATION_SHIFT) - 1)
-                        .build())
-                .toList();
     }
 
     /** Ends the current incarnation at its last stamp. */
@@ -94,6 +92,7 @@ public final class StampCounter {
             throw new IllegalArgumentException("incarnation must be from " + (getIncarnation() + 1) + " to "
                     + MAX_INCARNATION + ", got " + incarnation);
         }
+        historyDiscarded = false;
         long[] newFinalStamps = Arrays.copyOf(finalStamps, incarnation);
         newFinalStamps[getIncarnation()] = lastStamp;
         finalStamps = newFinalStamps;

@@ -15,7 +15,7 @@ public enum Verdict {
     STALE,
     /** A replica of a live block that failed its node's verification. */
     CORRUPT,
-    /** A replica of a deleted block. */
+    /** A replica of a deleted block, or of a history that an operator has discarded after a restore. */
     OBSOLETE,
     /** No applied record explains it: a standby has not replayed that far, or metadata was restored. Never deleted. */
     UNKNOWN

@@ -99,6 +99,11 @@ public final class FileBlocks {
         return blocks.isOpen(blockId);
     }
 
+    /** See {@link BlockTable#wasOpenAtBackup}. */
+    public boolean wasOpenAtBackup(long blockId) {
+        return blocks.wasOpenAtBackup(blockId);
+    }
+
     /** See {@link BlockTable#isSealed}. */
     public boolean isSealed(long blockId) {
         return blocks.isSealed(blockId);
@@ -169,6 +174,10 @@ public final class FileBlocks {
 
     void sealAtClose(int file) {
         blocks.sealAtClose(getLastBlock(file));
+    }
+
+    void pinStamp(int file) {
+        blocks.pinStamp(getLastBlock(file));
     }
 
     long issueGeneration(long blockId) {

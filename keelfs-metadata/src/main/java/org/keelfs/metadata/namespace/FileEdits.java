@@ -123,6 +123,9 @@ final class FileEdits {
         if (edit.getLastLength() > 0) {
             commitPipeline(edit.getInode(), edit.getGeneration(), edit.getLastLength(), edit.getMembersList());
         }
+        if (edit.getPinsStamp()) {
+            blocks.pinStamp(edit.getInode());
+        }
         closeFile(edit.getInode(), edit.getLastLength(), timeMillis);
     }
 

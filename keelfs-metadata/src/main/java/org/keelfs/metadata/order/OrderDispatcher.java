@@ -43,8 +43,8 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     /** A copy shares its bandwidth with others, so it gets this multiple of the time that it would take alone. */
     private static final int TRANSFER_TIMEOUT_FACTOR = 16;
 
-    /** A restore syncs two directories for each replica, and the server does not know how many a trash holds. */
-    private static final Duration RESTORE_TIMEOUT = Duration.ofDays(1);
+    /** The server does not know how large a trash or an open replica is, and restoring a replica syncs two directories. */
+    private static final Duration RESTORE_TIMEOUT = Duration.ofHours(1);
 
     /** A fence verifies a replica whose length the server does not know, so each timeout doubles its next one, up to 64 minutes. */
     private static final int MAX_FENCE_DOUBLING_COUNT = 5;
@@ -167,7 +167,7 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     }
 
     private long computeTimeoutNanos(Order order) {
-        if (order.hasRestore()) {
+        if (order.hasListTrash() || order.hasRestoreTrash() || order.hasSeal()) {
             return RESTORE_TIMEOUT.toNanos();
         }
         if (order.hasFence()) {

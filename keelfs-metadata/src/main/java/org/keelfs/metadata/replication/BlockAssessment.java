@@ -26,6 +26,7 @@ final class BlockAssessment {
     private final IntArrayList countedNodes = new IntArrayList();
     private final IntArrayList leavingNodes = new IntArrayList();
     private final IntArrayList presentNodes = new IntArrayList();
+    private IntList newerNodes = IntList.of();
     private long blockId;
     private int target;
     private int absentCount;
@@ -72,6 +73,11 @@ final class BlockAssessment {
                 absentCount += present ? 0 : 1;
             }
         }
+        newerNodes = cluster.locations().findNodesWithNewerReplica(blockId);
+        if (!newerNodes.isEmpty()) {
+            target = Math.max(target, (int)
+                    newerNodes.intStream().filter(countedNodes::contains).count());
+        }
         return true;
     }
 
@@ -86,6 +92,11 @@ final class BlockAssessment {
 
     long getBlockId() {
         return blockId;
+    }
+
+    /** Returns the nodes whose replica a newer backup may need. No trim deletes one, so the target is at least their number. */
+    IntList getNewerNodes() {
+        return newerNodes;
     }
 
     int getTarget() {
@@ -188,6 +199,7 @@ final class BlockAssessment {
     /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
     boolean needsAnotherRack(NodeCounts counts) {
         return getShortfall() == 0
+                && newerNodes.isEmpty()
                 && rackIndexes.size() < target
                 && countWritableRacks(counts) < counts.writableRacks().size()
                 && counts.possibleHolderCount() == 0
@@ -226,7 +238,7 @@ final class BlockAssessment {
                                 classified.nodeIndex() == nodeIndex && classified.verdict() == Verdict.CORRUPT);
     }
 
-    /** Returns the leaving nodes whose replica can still be reinstated, or be used by {@code admin restore-appended}. */
+    /** Returns the leaving nodes whose replica can still be reinstated, or is newer than the metadata. */
     IntStream streamRecoverableHolders() {
         return cluster.locations().getReplicas(blockId).stream()
                 .filter(classified ->

@@ -19,7 +19,7 @@ import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.order.OrderSender;
 
 /**
- * Deletes the replicas of deleted blocks. Every server keeps them in its replica map until their removal is reported, so
+ * Deletes the replicas of deleted blocks, and of a discarded history. Every server keeps them in its replica map until their removal is reported, so
  * a new active simply carries on. A worker collects them in bounded passes; the orders pass the commit gate, so none
  * leaves before the record that deleted the block has committed. Called on the apply thread.
  */
@@ -105,7 +105,8 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
             recentlyOrdered = new LongOpenHashSet();
         }
         Int2ObjectMap<DeleteOrder.Builder> ordersByNode = new Int2ObjectOpenHashMap<>();
-        int slotCount = cluster.blocks().getSlotCount();
+        // The replicas of a discarded history can lie beyond the block table.
+        int slotCount = cluster.locations().getIrregularSlotLimit();
         int slot = cluster.locations().findIrregularSlot(nextSlot, slotCount);
         for (int visitedCount = 0; slot >= 0 && visitedCount < MAX_SLOTS_PER_PASS; visitedCount++) {
             boolean hasCorruptReplica = false;

@@ -98,7 +98,7 @@ final class ReplicaTrimmer {
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
         Int2ObjectMap<ReplicaVersion> victimsByNode = new Int2ObjectOpenHashMap<>(2);
         while (survivors.size() > block.getTarget()) {
-            int victim = chooseVictim(survivors, version.getBlockId());
+            int victim = chooseVictim(survivors, block.getNewerNodes(), version.getBlockId());
             survivors.rem(victim);
             victimsByNode.put(victim, version);
         }
@@ -123,9 +123,10 @@ final class ReplicaTrimmer {
         return Attempt.STARTED;
     }
 
-    /** Returns the most loaded holder in the most crowded rack. The block id breaks ties evenly. */
-    private int chooseVictim(IntList holders, long blockId) {
+    /** Returns the most loaded holder in the most crowded rack that is not in {@code keptNodes}. The block id breaks ties evenly. */
+    private int chooseVictim(IntList holders, IntList keptNodes, long blockId) {
         return holders.intStream()
+                .filter(nodeIndex -> !keptNodes.contains(nodeIndex))
                 .boxed()
                 .max(Comparator.<Integer>comparingInt(nodeIndex -> placement.countInSameRack(holders, nodeIndex))
                         .thenComparing(nodeIndex -> nodeIndex == preferredVictimsByBlockId.getOrDefault(blockId, -1))

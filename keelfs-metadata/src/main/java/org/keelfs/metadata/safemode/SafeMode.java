@@ -15,6 +15,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.checkpoint.DurableState;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this server accepts changes (P2). The startup rule runs once in each process, active or standby; a
- * manual entry and a detected rollback are durable. A namespace that has never held a block also refuses changes
+ * manual entry, a detected rollback and a running restore are durable. A namespace that has never held a block also refuses changes
  * while most storage nodes hold another namespace.
  * Used on the apply thread only.
  */
@@ -55,6 +56,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private Cancellable coverageTimer = () -> {};
     private @Nullable ManualSafeModeChange manualEntry;
     private @Nullable String journaledRollbackEvidence;
+    private boolean restoring;
     private Supplier<@Nullable String> rollbackEvidenceSource = () -> null;
     private BooleanSupplier allVolumesAccounted = () -> false;
     private IntSupplier foreignMajorityCount = () -> 0;
@@ -128,6 +130,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     public boolean isOn() {
         return startupPhase != StartupPhase.FINISHED
                 || manualEntry != null
+                || restoring
                 || findRollbackEvidence() != null
                 || getBlockingForeignNodeCount() > 0;
     }
@@ -164,6 +167,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
                 getRemainingGracePeriod(),
                 manualEntry,
                 findRollbackEvidence(),
+                restoring,
                 getBlockingForeignNodeCount());
     }
 
@@ -174,7 +178,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
                 .build();
     }
 
-    /** Returns the edit that ends a manual entry and the startup rule of the running servers, but no rollback hold. */
+    /** Returns the edit that ends a manual entry, the wait for a restore and the startup rule of the running servers, but no rollback hold. */
     public SafeModeEdit createLeaveEdit(String user, String reason) {
         return SafeModeEdit.newBuilder()
                 .setLeave(createManualChange(user, reason))
@@ -186,6 +190,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
             case ENTER -> manualEntry = edit.getEnter();
             case LEAVE -> {
                 manualEntry = null;
+                restoring = false;
                 // A leave from before this server's start was meant for the servers that were running then.
                 boolean meantForThisServer = startupPhase != StartupPhase.LOADING && !applyingInheritedRecords;
                 foreignNodesIgnored |= meantForThisServer && getBlockingForeignNodeCount() > 0;
@@ -198,7 +203,10 @@ public final class SafeMode implements DurableState, AutoCloseable {
             case ROLLBACK_OVERRIDE -> {
                 blocks.startIncarnation(edit.getRollbackOverride().getIncarnation());
                 journaledRollbackEvidence = null;
+                restoring = blocks.getFeatureVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS);
             }
+            case RESTORE_FINISHED -> restoring = false;
+            case HISTORY_DISCARDED -> blocks.getStampCounter().discardHistory();
             case BLOCKS_DECLARED_LOST ->
                 edit.getBlocksDeclaredLost().getBlockIdsList().forEach(blocks::declareLost);
             case DECLARED_LOSS_WITHDRAWN ->
@@ -216,7 +224,9 @@ public final class SafeMode implements DurableState, AutoCloseable {
 
     @Override
     public ByteString saveSection() {
-        SafeModeSection.Builder section = SafeModeSection.newBuilder().setAnnouncementLimit(announcementLimit);
+        SafeModeSection.Builder section = SafeModeSection.newBuilder()
+                .setAnnouncementLimit(announcementLimit)
+                .setRestoring(restoring);
         if (manualEntry != null) {
             section.setManualEntry(manualEntry);
         }
@@ -230,6 +240,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     public void loadSection(ByteString bytes) throws InvalidProtocolBufferException {
         SafeModeSection section = SafeModeSection.parseFrom(bytes);
         announcementLimit = section.getAnnouncementLimit();
+        restoring = section.getRestoring();
         manualEntry = section.hasManualEntry() ? section.getManualEntry() : null;
         journaledRollbackEvidence =
                 section.hasRollback() ? section.getRollback().getEvidence() : null;

@@ -13,6 +13,7 @@ import org.keelfs.metadata.proto.ManualSafeModeChange;
  * @param remainingGracePeriod all of it before the threshold is reached
  * @param manualEntry the operator's decision to enter, if it stands
  * @param rollbackEvidence why the metadata seems older than the storage nodes' data, if it does
+ * @param restoring whether an accepted restore is still returning replicas from the trash, or closing files
  * @param foreignNodeCount the storage nodes of another namespace, if they hold this one in safe mode; otherwise 0
  */
 public record SafeModeStatus(
@@ -23,6 +24,7 @@ public record SafeModeStatus(
         Duration remainingGracePeriod,
         @Nullable ManualSafeModeChange manualEntry,
         @Nullable String rollbackEvidence,
+        boolean restoring,
         int foreignNodeCount) {
 
     /** The phases that a process passes through once, in order. */
@@ -35,7 +37,7 @@ public record SafeModeStatus(
     }
 
     public boolean isOn() {
-        return startupPhase != StartupPhase.FINISHED || needsOperator();
+        return startupPhase != StartupPhase.FINISHED || restoring || needsOperator();
     }
 
     /** Returns whether safe mode lasts until an operator acts. */
@@ -66,6 +68,9 @@ public record SafeModeStatus(
         if (foreignNodeCount > 0) {
             return "Safe mode is on until an operator decides, because this namespace is newly formatted and "
                     + foreignNodeCount + " storage nodes hold another.";
+        }
+        if (restoring) {
+            return "Safe mode is on while the replicas of the restored metadata return from the storage nodes' trash.";
         }
         if (isAwaitingFirstNode()) {
             return "Safe mode is on until the first storage node registers with this new namespace, or an operator leaves it.";

@@ -28,6 +28,7 @@ import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.metadata.report.ReportServer;
+import org.keelfs.metadata.restore.RestoreManager;
 import org.keelfs.metadata.safemode.RollbackDetector;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 
@@ -46,6 +47,7 @@ public final class ActiveServices implements AutoCloseable {
     private final RepairManager repair;
     private final RepairReports repairReports;
     private final NamespaceService namespace;
+    private final RestoreManager restore;
     private final BlockReportListener reportListener;
     private final Cancellable snapshotTimer;
     private StatusSnapshot committedSnapshot;
@@ -155,8 +157,8 @@ public final class ActiveServices implements AutoCloseable {
                 editLog,
                 applyLoop,
                 runtime.getClock());
-        RepairOperations.addHandlers(
-                adminHandlers, view, editLog, orders, recovery, namespace.getBlockReplacer(), repair, repairReports);
+        restore = new RestoreManager(view, editLog, orders, recovery, state.namespace(), namespace::appendServerEdit);
+        RepairOperations.addHandlers(adminHandlers, view, editLog, recovery, restore, repair, repairReports);
         reportListener = namespace::onIncrementalReport;
         state.locations().addBlockReportListener(reportListener);
         snapshotTimer = applyLoop.scheduleRepeating(SNAPSHOT_INTERVAL, () -> updateSnapshot(editLog));
@@ -187,6 +189,7 @@ public final class ActiveServices implements AutoCloseable {
     @Override
     public void close() {
         state.locations().removeBlockReportListener(reportListener);
+        restore.close();
         namespace.close();
         repair.close();
         recovery.close();

@@ -1,14 +1,18 @@
 package org.keelfs.metadata.server;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AuditTrail;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.history.ChangeHistory;
+import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.proto.BalancerPolicy;
@@ -74,11 +78,17 @@ public record MetadataState(
                             .getInodes()
                             .setFileIdOffset(
                                     record.getSafeMode().getRollbackOverride().getFileIdOffset());
+                    markRestoredLeases(_ -> true);
                 }
                 safeMode.apply(record.getSafeMode());
             }
             case BALANCER -> balancer.apply(record.getBalancer());
-            case FEATURE_VERSION -> features.apply(record.getFeatureVersion());
+            case FEATURE_VERSION -> {
+                features.apply(record.getFeatureVersion());
+                if (blocks.getStampCounter().getIncarnation() > 0) {
+                    markRestoredLeases(this::wasOpenAtBackup);
+                }
+            }
             case EDIT_NOT_SET -> {
                 if (!record.hasOperatorAction()) {
                     throw new IllegalArgumentException("edit record has no known edit: " + record);
@@ -106,6 +116,27 @@ public record MetadataState(
         }
         apply(record);
         undoLog.endRecord();
+    }
+
+    /** Only the incarnation that created a block may write it, so these writers are fenced, and their blocks sealed. */
+    private void markRestoredLeases(Predicate<Lease> condition) {
+        if (features.getVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
+            namespace.getLeases().getLeases().stream()
+                    .filter(condition)
+                    .sorted(Comparator.comparingInt(Lease::getInode))
+                    .forEach(lease -> namespace
+                            .getLeases()
+                            .putLease(lease.toBuilder()
+                                    .setRecovering(true)
+                                    .setRestored(true)
+                                    .build()));
+        }
+    }
+
+    /** Finds the files that a restore before feature version 4 has left open. */
+    private boolean wasOpenAtBackup(Lease lease) {
+        long blockId = namespace.getFileBlocks().findOpenBlock(lease.getInode());
+        return blockId != BlockTable.NO_BLOCK && blocks.wasOpenAtBackup(blockId);
     }
 
     /** The other records are rare, and have effects that cannot be taken back, such as dropping a lost volume's replicas. */

@@ -47,6 +47,8 @@ import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceSection;
+import org.keelfs.metadata.namespace.proto.ReplaceBlockEdit;
+import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
 import org.keelfs.metadata.namespace.tree.Usage;
 import org.keelfs.metadata.proto.EditRecord;
 
@@ -126,10 +128,10 @@ class ReplayTest extends NamespaceFixture {
 
     private void runRandomStep() {
         String path = drawPath();
-        BlockVersion last = findLastBlock(path);
-        if (last != null && random.nextInt(20) == 0) {
-            startReplacement(last.blockId());
+        if (random.nextInt(20) == 0) {
+            replaceClosedBlock(findLastBlock(path));
         }
+        BlockVersion last = findLastBlock(path);
         submit(random.nextInt(10) == 0 ? createRetry(createContext()) : createContext(), drawChange(path, last));
         if (random.nextInt(10) == 0) {
             // Each open of libhdfs3, which sends no retry count, is journaled.
@@ -144,13 +146,23 @@ class ReplayTest extends NamespaceFixture {
         }
     }
 
-    /** Other calls can move or delete the block before its copy ends. */
-    private void startReplacement(long blockId) {
-        cluster.nodesByBlock.put(blockId, new int[0]);
-        if (!service.getBlockReplacer()
-                .tryReplaceBlock(blockId, 1, new int[] {0, 1}, () -> cluster.nodesByBlock.remove(blockId))) {
-            cluster.nodesByBlock.remove(blockId);
+    /** Appends the records with which a Go append of feature version 3 gives a block a new id. */
+    private void replaceClosedBlock(BlockVersion block) {
+        FileBlocks blocks = image.namespace().getFileBlocks();
+        if (block == null || blocks.isOpen(block.blockId())) {
+            return;
         }
+        long copyId = blocks.peekNextBlockId();
+        service.appendServerEdit(NamespaceEdit.newBuilder()
+                .setReserveBlock(ReserveBlockEdit.newBuilder()
+                        .setInode(blocks.findOwner(block.blockId()))
+                        .setBlockId(copyId)
+                        .addAllMembers(List.of(0, 1))));
+        service.appendServerEdit(NamespaceEdit.newBuilder()
+                .setReplaceBlock(ReplaceBlockEdit.newBuilder()
+                        .setBlockId(block.blockId())
+                        .setReservedBlockId(copyId)
+                        .addAllMembers(List.of(0, 1))));
     }
 
     private Change<?> drawChange(String path, BlockVersion last) {

@@ -98,7 +98,14 @@ public final class StorageNode implements AutoCloseable {
         copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
         LengthReporter lengths = new LengthReporter(store, getReadGate(), blockId -> fanOutBlocks.test(blockId));
         OrderExecutor orderExecutor = new OrderExecutor(
-                runtime, controlLoop, store, copies, lengths, repairBytesPerSecond, this::getSessionId);
+                runtime,
+                controlLoop,
+                store,
+                copies,
+                lengths,
+                repairBytesPerSecond,
+                this::getSessionId,
+                readGate::recheckAllRejections);
         OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
         reports = new ReportService(
                 new ReportContext(

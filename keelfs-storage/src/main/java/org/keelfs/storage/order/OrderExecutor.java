@@ -1,15 +1,11 @@
 package org.keelfs.storage.order;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.CopyPrefixOrder;
@@ -20,7 +16,6 @@ import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.QueryLengthOrder;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -35,7 +30,6 @@ import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
-import org.keelfs.storage.replica.TrashedReplica;
 import org.keelfs.storage.replica.VolumeStatus;
 import org.keelfs.storage.scrub.ThrottledVerifier;
 
@@ -43,7 +37,7 @@ import org.keelfs.storage.scrub.ThrottledVerifier;
 public final class OrderExecutor {
     private static final OrderResult DONE = OrderProtocol.createResult(Outcome.OUTCOME_DONE, "");
 
-    private static final OrderResult VOLUME_TIMED_OUT =
+    static final OrderResult VOLUME_TIMED_OUT =
             OrderProtocol.createResult(Outcome.OUTCOME_VOLUME_UNAVAILABLE, "the volume has timed out");
 
     private interface StoreTask {
@@ -55,6 +49,7 @@ public final class OrderExecutor {
     private final CopyService copies;
     private final LengthReporter lengths;
     private final LongSupplier sessionId;
+    private final TrashOrders trashOrders;
 
     /** Clients wait for recovery, so it does not queue behind verifications and bulk deletions. */
     private final Executor recoveryWorkers;
@@ -77,12 +72,14 @@ public final class OrderExecutor {
             CopyService copies,
             LengthReporter lengths,
             long verifiedBytesPerSecond,
-            LongSupplier sessionId) {
+            LongSupplier sessionId,
+            Runnable rejectionRechecker) {
         this.loop = loop;
         this.store = store;
         this.copies = copies;
         this.lengths = lengths;
         this.sessionId = sessionId;
+        trashOrders = new TrashOrders(store, rejectionRechecker);
         recoveryWorkers = runtime.getWorkerPool("recovery", 8);
         queryWorkers = runtime.getWorkerPool("length-query", 8);
         cleanupWorkers = runtime.getWorkerPool("cleanup", 4);
@@ -107,7 +104,10 @@ public final class OrderExecutor {
             case EXTEND -> copies.startExtension(order.getExtend(), callback);
             case MEASURE_PREFIX ->
                 runRecoveryTask(() -> measurePrefix(order.getMeasurePrefix().getBlockId()), callback);
-            case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
+            case LIST_TRASH -> runTask(cleanupWorkers, () -> trashOrders.listTrash(order.getListTrash()), callback);
+            case RESTORE_TRASH ->
+                runTask(cleanupWorkers, () -> trashOrders.restoreReplicas(order.getRestoreTrash()), callback);
+            case SEAL -> runRecoveryTask(() -> sealReplica(order.getSeal().getBlockId()), callback);
             case KIND_NOT_SET ->
                 callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "unknown kind of order"));
         }
@@ -118,6 +118,10 @@ public final class OrderExecutor {
                 .addAllCopiedBlockIds(copies.getIncomingBlockIds())
                 .addAllDeletedBlockIds(deletionCounts.keySet())
                 .build();
+    }
+
+    void dropFences() {
+        store.dropFences();
     }
 
     void cancelCopy(long blockId) {
@@ -193,6 +197,14 @@ public final class OrderExecutor {
                 .build();
     }
 
+    private OrderResult sealReplica(long blockId) throws IOException {
+        Replica replica = store.sealReplica(blockId);
+        return DONE.toBuilder()
+                .setReplica(OrderProtocol.createVersion(blockId, replica.generationStamp(), replica.length()))
+                .setFinalized(replica.state() == ReplicaState.FINALIZED)
+                .build();
+    }
+
     private OrderResult queryLength(QueryLengthOrder order) throws IOException {
         return lengths.queryLength(order.getBlockId(), order.getMinStamp());
     }
@@ -230,78 +242,6 @@ public final class OrderExecutor {
                 target.getBlockId(),
                 target.getGenerationStamp());
         return DONE;
-    }
-
-    /** Tries every selected replica. The outcome is that of the last failure, if there is one. */
-    private OrderResult restoreReplicas(RestoreOrder order) throws IOException {
-        OrderResult result = DONE;
-        LongSet requestedBlockIds = new LongOpenHashSet(order.getBlockIdsList());
-        int restoredCount = 0;
-        List<TrashedReplica> newestFirst = store.listTrash().stream()
-                .filter(trashed -> isStampSelected(order, trashed.replica().generationStamp()))
-                .sorted(Comparator.comparingLong(
-                                (TrashedReplica trashed) -> trashed.replica().generationStamp())
-                        .thenComparingLong(TrashedReplica::deletedAtMillis)
-                        .reversed())
-                .toList();
-        for (TrashedReplica trashed : newestFirst) {
-            if (StallScope.isInnermostStalled()) {
-                return VOLUME_TIMED_OUT;
-            }
-            long blockId = trashed.replica().blockId();
-            if (!requestedBlockIds.isEmpty() && !requestedBlockIds.contains(blockId)) {
-                continue;
-            }
-            Replica existing = store.findReplica(blockId);
-            if (canRestore(order, trashed, existing)) {
-                try {
-                    if (existing != null) {
-                        store.deleteReplica(blockId, existing.generationStamp());
-                    }
-                    store.restoreReplica(trashed);
-                    restoredCount++;
-                } catch (IOException e) {
-                    // A concurrent order or copy may have supplied the replica.
-                    result = canRestore(order, trashed, store.findReplica(blockId)) ? describeFailure(e) : result;
-                }
-            }
-        }
-        return result.toBuilder()
-                .setReplicaCount(restoredCount)
-                .addAllHeldBlockIds(order.getBlockIdsList().stream()
-                        .filter(blockId -> hasSelectedReplica(order, blockId))
-                        .toList())
-                .build();
-    }
-
-    private boolean hasSelectedReplica(RestoreOrder order, long blockId) {
-        Replica replica = store.findReplica(blockId);
-        return order.containsCommittedStamps(blockId)
-                && replica != null
-                && replica.state() != ReplicaState.CORRUPT
-                && !isStale(order, replica)
-                && isStampSelected(order, replica.generationStamp());
-    }
-
-    /** Returns whether the node has no replica of the block, or a stale one while {@code trashed} is neither stale nor corrupt. */
-    private static boolean canRestore(RestoreOrder order, TrashedReplica trashed, @Nullable Replica existing) {
-        return existing == null
-                || (isStale(order, existing)
-                        && !isStale(order, trashed.replica())
-                        && trashed.replica().state() != ReplicaState.CORRUPT);
-    }
-
-    private static boolean isStale(RestoreOrder order, Replica replica) {
-        long committedStamp = order.getCommittedStampsOrDefault(replica.blockId(), 0);
-        return replica.generationStamp() < committedStamp
-                || (replica.generationStamp() == committedStamp
-                        && replica.length() < order.getCommittedLengthsOrDefault(replica.blockId(), 0));
-    }
-
-    private static boolean isStampSelected(RestoreOrder order, long stamp) {
-        return order.getStampRangesCount() == 0
-                || order.getStampRangesList().stream()
-                        .anyMatch(range -> stamp >= range.getFirst() && stamp <= range.getLast());
     }
 
     private void runRecoveryTask(StoreTask task, Consumer<OrderResult> callback) {

@@ -7,11 +7,12 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.order.proto.RestoreTrashOrder;
 import org.keelfs.core.runtime.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts and logs every order except length queries, one line for each replica. The counts are thread-safe. */
+/** Counts and logs every order except length queries and trash listings, one line for each replica. The counts are thread-safe. */
 public final class OrderLog {
     private static final Logger LOG = LoggerFactory.getLogger(OrderLog.class);
 
@@ -88,8 +89,13 @@ public final class OrderLog {
             case EXTEND -> List.of(order.getExtend().getReplica());
             case MEASURE_PREFIX ->
                 List.of(OrderProtocol.createVersion(order.getMeasurePrefix().getBlockId(), 0, 0));
-            case QUERY_LENGTH -> List.of();
-            case RESTORE, KIND_NOT_SET -> List.of(ReplicaVersion.getDefaultInstance());
+            case QUERY_LENGTH, LIST_TRASH -> List.of();
+            case SEAL -> List.of(OrderProtocol.createVersion(order.getSeal().getBlockId(), 0, 0));
+            case RESTORE_TRASH ->
+                order.getRestoreTrash().getItemsList().stream()
+                        .map(RestoreTrashOrder.Item::getReplica)
+                        .toList();
+            case KIND_NOT_SET -> List.of(ReplicaVersion.getDefaultInstance());
         };
     }
 }

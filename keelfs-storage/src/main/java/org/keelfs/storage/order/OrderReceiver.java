@@ -78,6 +78,10 @@ public final class OrderReceiver {
             return Optional.of("sequence number " + order.getSequenceNumber() + " is not above "
                     + lastAdmitted.getSequenceNumber());
         }
+        if (order.getIncarnation() > lastAdmitted.getIncarnation()) {
+            // A fence of the discarded history would refuse the copies of a block with an older stamp.
+            executor.dropFences();
+        }
         lastAdmitted = order;
         return Optional.empty();
     }

@@ -67,6 +67,15 @@ public interface ReplicaStore extends ReplicaInventory {
     /** Makes {@link #createReplica} refuse every stamp below {@code recoveryStamp}, in place of fences that a restart has dropped. */
     default void fenceNewReplicas(long recoveryStamp) {}
 
+    /** Drops every fence, as a restart does. Never blocks. */
+    default void dropFences() {}
+
+    /**
+     * Stops the writer, syncs and verifies the replica, and lists it with its real length. Its stamp and state stay. Repeatable.
+     * Fails with CORRUPT if it is damaged.
+     */
+    Replica sealReplica(long blockId) throws IOException;
+
     /**
      * The second step of block recovery: syncs and finalizes a replica fenced with {@code recoveryStamp},
      * under that stamp and at {@code length}, which is at most its own. Repeatable.

@@ -1,8 +1,7 @@
 package org.keelfs.storage.report;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.BitSet;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.report.ReportProtocols;
@@ -22,7 +21,7 @@ public final class ReadGate {
     private final BitSet validatedVolumes = new BitSet();
     private final Long2LongOpenHashMap rejectedStampsByBlockId = new Long2LongOpenHashMap(0);
 
-    private final LongSet recheckBlockIds = new LongOpenHashSet(0);
+    private final LongLinkedOpenHashSet recheckBlockIds = new LongLinkedOpenHashSet(0);
     private Runnable recheckScheduler = () -> {};
 
     public synchronized boolean isReadable(Replica replica) {
@@ -46,11 +45,23 @@ public final class ReadGate {
         recheckScheduler = scheduler;
     }
 
+    /** Has every rejected replica checked again. An accepted restore makes some of them current. */
+    public synchronized void recheckAllRejections() {
+        if (recheckBlockIds.isEmpty() && !rejectedStampsByBlockId.isEmpty()) {
+            recheckScheduler.run();
+        }
+        recheckBlockIds.addAll(rejectedStampsByBlockId.keySet());
+    }
+
     synchronized RecheckRequest takeRecheckRequest() {
-        RecheckRequest request =
-                RecheckRequest.newBuilder().addAllBlockIds(recheckBlockIds).build();
-        recheckBlockIds.clear();
-        return request;
+        RecheckRequest.Builder request = RecheckRequest.newBuilder();
+        while (!recheckBlockIds.isEmpty() && request.getBlockIdsCount() < ReportProtocols.MAX_MESSAGE_CHANGE_COUNT) {
+            request.addBlockIds(recheckBlockIds.removeFirstLong());
+        }
+        if (!recheckBlockIds.isEmpty()) {
+            recheckScheduler.run();
+        }
+        return request.build();
     }
 
     synchronized void applyRecheckResult(RecheckResult result) {

@@ -264,6 +264,29 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
+    public void dropFences() {
+        catalog.dropFences();
+    }
+
+    @Override
+    public Replica sealReplica(long blockId) throws IOException {
+        Replica replica;
+        try (var _ = catalog.lockBlock(blockId)) {
+            replica = catalog.getUsableReplica(blockId, 0, Long.MAX_VALUE);
+            if (replica.state() == ReplicaState.OPEN) {
+                try (DiskFile file = catalog.openFile(replica, Disk.OpenMode.WRITE)) {
+                    OpenReplica open = reopenReplica(replica, file);
+                    changeReplica(open, () -> open.saveOpen(file, replica.generationStamp()));
+                }
+            }
+        }
+        try (ReplicaReader reader = openReader(blockId, replica.generationStamp())) {
+            reader.verifyRange(0, Long.MAX_VALUE);
+        }
+        return replica;
+    }
+
+    @Override
     public Replica finalizeRecovery(long blockId, long recoveryStamp, long length) throws IOException {
         try (var _ = catalog.lockBlock(blockId)) {
             Replica replica = catalog.getUsableReplica(blockId, 0, recoveryStamp);

@@ -411,6 +411,11 @@ final class ReplicaCatalog {
         }
     }
 
+    synchronized void dropFences() {
+        fenceStamps.values().forEach(this::recordDroppedFence);
+        fenceStamps.clear();
+    }
+
     synchronized void recordDroppedFence(long recoveryStamp) {
         highestDroppedFenceStamp = Math.max(highestDroppedFenceStamp, recoveryStamp);
     }

@@ -21,7 +21,6 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.Simulation;
 import org.keelfs.storage.replica.ReplicaState;
@@ -184,35 +183,6 @@ class OrderTest {
         }
         assertThat(storage.store.findReplica(1)).isNotNull();
         assertThat(storage.node.getDeleteOrderCount()).isEqualTo(2);
-    }
-
-    @Test
-    void restoresADeletedReplicaFromTheTrash() throws IOException {
-        assertThat(client.runOrder(client.createOrder(1).setDelete(deletion))).isEqualTo(Outcome.OUTCOME_DONE);
-        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation)))
-                .isEqualTo(Outcome.OUTCOME_NOT_FOUND);
-
-        assertThat(client.runOrder(client.createOrder(1).setRestore(RestoreOrder.getDefaultInstance())))
-                .isEqualTo(Outcome.OUTCOME_DONE);
-        assertThat(storage.readReplica(1)).isEqualTo(SimulatedStorageNode.createContents(1, 2000));
-    }
-
-    @Test
-    void restoresTheOtherReplicasIfOneFails() throws IOException {
-        storage.writeReplica(2, 11, 2000);
-        storage.store.deleteReplica(1, 10);
-        storage.store.deleteReplica(2, 11);
-        SimulatedDisk disk = storage.machine.getDisk();
-        disk.findFiles(SimulatedStorageNode.VOLUME).stream()
-                .filter(file -> file.getFileName().toString().contains("-2_11_"))
-                .forEach(disk::failOperations);
-
-        OrderResult result = simulation.awaitResult(
-                client.sendOrder(client.createOrder(1).setRestore(RestoreOrder.getDefaultInstance())));
-
-        assertThat(result.getOutcome()).isEqualTo(Outcome.OUTCOME_FAILED);
-        assertThat(result.getReplicaCount()).isEqualTo(1);
-        assertThat(storage.store.findReplica(1)).isNotNull();
     }
 
     @Test

@@ -266,7 +266,7 @@ final class FaultInjector {
                 applyUntilEnd(
                         () -> operator.startMaintenance(node, drawDuration()), () -> applyFault(Fault.CRASH, node));
             case BALANCER -> operator.startBalancer();
-            case TRASH_RESTORE -> operator.restoreTrash(node);
+            case TRASH_RESTORE -> storageDamage.restoreTrash(node);
             case MANUAL_SAFE_MODE -> applyUntilEnd(operator::enterSafeMode, operator::leaveManualSafeMode);
             case MANUAL_SAFE_MODE_LEAVE -> {
                 cutLinks(node, cluster.serverMachines);

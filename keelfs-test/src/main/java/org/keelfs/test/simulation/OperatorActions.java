@@ -13,7 +13,6 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.NodeSelection;
-import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StartBalancerRequest;
 import org.keelfs.metadata.membership.RosterNode;
@@ -105,15 +104,6 @@ final class OperatorActions {
                 RepairOperations.NODE_ACTION,
                 createNodeAction(NodeActionRequest.Action.START_MAINTENANCE, node.getName())
                         .setMaintenanceWindowMillis(window.toMillis())
-                        .build());
-    }
-
-    /** Returns whether a server is running to receive the request. */
-    boolean restoreTrash(SimulatedNode node) {
-        return submit(
-                RepairOperations.RESTORE_TRASH,
-                RestoreTrashRequest.newBuilder()
-                        .setNodes(NodeSelection.newBuilder().addNodeNames(node.getName()))
                         .build());
     }
 

@@ -34,16 +34,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One seed: load and faults under constant safety checks, then the checks of progress once the faults have stopped. */
-public final class Scenario {
+public final class Scenario implements SeededScenario {
     private static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
     private static final int FAULT_COUNT = 16;
     private static final int LONG_SEED_FAULT_COUNT = 48;
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration REINSTATEMENT_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-
-    /** What a run did. Two runs of one seed give equal results. */
-    public record Result(long traceHash, Map<String, Long> counts) {}
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -96,11 +93,12 @@ public final class Scenario {
         simulation.addInvariant(this::observeNewServerStates);
     }
 
+    @Override
     public Simulation getSimulation() {
         return simulation;
     }
 
-    /** Runs the scenario, and throws {@link AssertionError} at the first violation. */
+    @Override
     public Result run() {
         LOG.info("Profile {}", profile);
         simulation.getNetwork().setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)));

@@ -51,6 +51,9 @@ public final class SimulationCommand implements Callable<Integer> {
             description = "The cluster's transfer.sync-on-flush.")
     private boolean syncOnFlush;
 
+    @Option(names = "--restores", description = "Restore backups in random order, instead of injecting every fault.")
+    private boolean restoresBackups;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SimulationCommand()).execute(arguments));
     }
@@ -70,6 +73,10 @@ public final class SimulationCommand implements Callable<Integer> {
         return (Logger) LoggerFactory.getLogger(org.slf4j.Logger.ROOT_LOGGER_NAME);
     }
 
+    private SeededScenario createScenario(long seed) {
+        return restoresBackups ? new RestoreScenario(seed) : new Scenario(seed, syncOnFlush);
+    }
+
     private int runSeeds() {
         long startNanos = System.nanoTime();
         AtomicLong nextSeed = new AtomicLong(firstSeed);
@@ -82,7 +89,7 @@ public final class SimulationCommand implements Callable<Integer> {
                             seed - firstSeed < seedCount && failureCount.get() < maxFailureCount;
                             seed = nextSeed.getAndIncrement()) {
                         try {
-                            new Scenario(seed, syncOnFlush)
+                            createScenario(seed)
                                     .run()
                                     .counts()
                                     .forEach((name, count) -> totals.merge(name, count, Long::sum));
@@ -103,7 +110,7 @@ public final class SimulationCommand implements Callable<Integer> {
 
     private void replaySeed(long seed, Logger rootLogger) {
         rootLogger.detachAndStopAllAppenders();
-        Scenario scenario = new Scenario(seed, syncOnFlush);
+        SeededScenario scenario = createScenario(seed);
         Simulation simulation = scenario.getSimulation();
         AppenderBase<ILoggingEvent> appender = new AppenderBase<>() {
             @Override

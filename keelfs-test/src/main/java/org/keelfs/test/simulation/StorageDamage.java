@@ -18,6 +18,7 @@ import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.TrashedReplica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,26 @@ final class StorageDamage {
         this.disks = disks;
         this.workload = workload;
         random = cluster.simulation.createRandom();
+    }
+
+    /** Returns every trashed replica that the node lacks, which is more than a restore ever orders. Returns whether the node runs. */
+    boolean restoreTrash(SimulatedNode node) {
+        SimulatedCluster.StorageProcess process = cluster.findStorageProcess(node);
+        if (process == null) {
+            return false;
+        }
+        process.runtime().getWorkerPool("cleanup", 4).execute(() -> {
+            try {
+                for (TrashedReplica trashed : process.store().listTrash().reversed()) {
+                    if (process.store().findReplica(trashed.replica().blockId()) == null) {
+                        process.store().restoreReplica(trashed);
+                    }
+                }
+            } catch (IOException e) {
+                LOG.debug("Cannot restore the trash of {}: {}", node, e.toString());
+            }
+        });
+        return true;
     }
 
     boolean mayDamageNode(SimulatedNode node) {

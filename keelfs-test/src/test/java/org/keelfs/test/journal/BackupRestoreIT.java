@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,10 +102,17 @@ class BackupRestoreIT {
         await().atMost(TIMEOUT).ignoreExceptions().until(() -> getStatus().getFutureReplicas() == 30);
         waitUntilNodesReported();
 
-        assertFails("override-rollback", "admin", "restore-trash");
+        assertFails("override-rollback", "admin", "discard-history", "--yes", "--reason", "too early");
         cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "second drill");
-        assertThat(cluster.runCommand("admin", "restore-trash").output()).contains("Restored 18 replicas");
         cluster.nodes.waitUntilWritable();
+        cluster.verifyClosedFiles();
+
+        CommandResult discard = cluster.runCommand("admin", "discard-history", "--yes", "--reason", "drill is over");
+        assertThat(discard.exitCode()).isZero();
+        assertThat(discard.output()).contains("30 reported replicas");
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.nodes.getAdminClient().getStatus(true).getNodesList().stream()
+                        .allMatch(node -> node.getReplicaCount() == 6));
         cluster.verifyClosedFiles();
     }
 
@@ -115,12 +121,6 @@ class BackupRestoreIT {
         var appendedFile = cluster.writeFiles(1);
         var deletedFile = cluster.writeFiles(1);
         var appendedAndDeletedFile = cluster.writeFiles(1);
-        long blockId = ((DistributedFileSystem) cluster.fileSystem)
-                .getClient()
-                .getLocatedBlocks(appendedAndDeletedFile.toString(), 0)
-                .get(0)
-                .getBlock()
-                .getBlockId();
         cluster.runSuccessfully("backup", "create", backup);
         for (var file : List.of(appendedFile, appendedAndDeletedFile)) {
             try (var output = cluster.fileSystem.append(file)) {
@@ -138,13 +138,6 @@ class BackupRestoreIT {
         waitUntilNodesReported();
 
         cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "restore drill");
-        cluster.runSuccessfully("admin", "restore-trash");
-        cluster.runSuccessfully("admin", "restore-trash", "--block", String.valueOf(blockId));
-        await().atMost(TIMEOUT)
-                .until(() -> cluster.runCommand("admin", "fsck", "--block", String.valueOf(blockId))
-                        .output()
-                        .contains("UNKNOWN"));
-        cluster.runSuccessfully("admin", "restore-appended");
 
         cluster.nodes.waitUntilWritable();
         cluster.verifyClosedFiles();

@@ -78,7 +78,6 @@ public final class FixtureWriter {
                 .ignoreExceptions()
                 .until(() -> cluster.nodes.getAdminClient().getActiveStatus().getFutureReplicas() == 3);
         cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "fixture");
-        cluster.runSuccessfully("admin", "restore-appended");
         cluster.nodes.waitUntilWritable();
         cluster.verifyClosedFiles();
     }

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.run;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
 
-import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -164,23 +163,6 @@ class RepairCommandsIT {
         runSuccessfully(cluster, "admin", "maintenance", "end", "storage-1");
     }
 
-    @Test
-    void restoresTrimmedReplicasFromTheTrash() throws IOException {
-        String blockId = Long.toString(writeFile("/data/file", 3).getBlock().getBlockId());
-        await().atMost(TIMEOUT).until(() -> countReplicas(blockId) == 3);
-        fileSystem.setReplication(new Path("/data/file"), (short) 1);
-        await().atMost(TIMEOUT).until(() -> countReplicas(blockId) == 1);
-
-        runSuccessfully(cluster, "admin", "safemode", "enter");
-        assertThat(runSuccessfully(cluster, "admin", "restore-trash", "--block", blockId)
-                        .output())
-                .contains("Restored 2 replicas");
-
-        await().atMost(TIMEOUT).until(() -> countReplicas(blockId) == 3);
-        assertThat(runSuccessfully(cluster, "admin", "fsck", "--block", blockId).output())
-                .contains("2 excess, stale or corrupt replicas", "Safe mode is on");
-    }
-
     private static void killAndAwaitSilence(String name) throws IOException {
         cluster.kill(name);
         await().atMost(TIMEOUT)
@@ -191,12 +173,6 @@ class RepairCommandsIT {
 
     private static long getFsckCount(String key) {
         return run(cluster, "admin", "fsck", "--json").parseJson().get(key).getAsLong();
-    }
-
-    private static int countReplicas(String blockId) {
-        JsonObject report = runSuccessfully(cluster, "admin", "fsck", "--block", blockId, "--json")
-                .parseJson();
-        return report.getAsJsonArray("replicas").size();
     }
 
     /** Returns the file's only block, once all its replicas are reported. */

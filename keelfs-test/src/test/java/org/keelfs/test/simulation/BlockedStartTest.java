@@ -277,6 +277,7 @@ class BlockedStartTest {
         standby.pause();
         cluster.runSeconds(15);
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+        cluster.runSeconds(1);
         writeCheckpointsAndTrimLog();
 
         standby.resume();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,6 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
-import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.sim.SimulatedNode;
@@ -86,9 +86,11 @@ class FsckTest {
             }
         }
         cluster.getStore(member).deleteReplica(blockId, 1000);
+        member.stallWorkerPool("cleanup", Duration.ofSeconds(60));
         cluster.restartServers();
         cluster.runSeconds(20);
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
         cluster.createFile("/unwritten", 1, 0);
 
         FsckReport report = checkPath("/");
@@ -96,10 +98,7 @@ class FsckTest {
         assertThat(report.getLostBlocks()).isEqualTo(1);
         assertThat(report.getUnreadableBlocks(0).getPath()).isEqualTo("/file");
 
-        cluster.callAdmin(
-                RepairOperations.RESTORE_TRASH,
-                RestoreTrashRequest.newBuilder().addBlockIds(blockId).build());
-        cluster.runSeconds(2);
+        cluster.runSeconds(60);
         assertThat(checkPath("/").getLostBlocks()).isZero();
     }
 

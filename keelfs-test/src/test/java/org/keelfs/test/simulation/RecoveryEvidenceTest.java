@@ -25,8 +25,6 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.Blocker;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
-import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
-import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -155,7 +153,7 @@ class RecoveryEvidenceTest {
         cluster.assertClosedWithLength("/file", 1400);
     }
 
-    /** The state after a restore of metadata in which the block was still open. */
+    /** The state after a restore of metadata in which the block was still open, until an operator accepts it. */
     @Test
     void recoversABlockThatWasFinalizedAndMovedOffItsMembers() throws IOException {
         cluster.call(new ClientRequest.Fsync("/file", 0, ScriptedCluster.WRITER, 700));
@@ -621,23 +619,6 @@ class RecoveryEvidenceTest {
         cluster.assertOrderCounts(0, 0);
     }
 
-    /** A storage node of an earlier release leaves such replicas after a late setup. */
-    @Test
-    void restoresAClosedBlockFromReplicasThatWereReopened() throws IOException {
-        startAppend(GO_CLIENT);
-        closeEmptyAppend();
-        for (SimulatedNode member : file.members()) {
-            try (ReplicaWriter writer = resumeReplica(member, stamp)) {
-                ScriptedCluster.writeBytes(writer, blockId, 701);
-            }
-        }
-        cluster.runSeconds(1);
-
-        assertThat(cluster.callAdmin(RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.getDefaultInstance())
-                        .getSummary())
-                .contains("Restored 1 ");
-    }
-
     @Test
     void refusesTheStampOfARustWriterThatOnlyOneMemberOfANewBlockHas() throws IOException {
         cluster.call(new ClientRequest.Create("/rust", 0644, RUST_CLIENT, true, false, true, 3, 1 << 20));
@@ -842,8 +823,6 @@ class RecoveryEvidenceTest {
             cluster.writeReplica(member, new BlockVersion(blockId, stamp + 1000, 0), 700)
                     .finalizeReplica();
         }
-        cluster.runSeconds(2);
-        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
         cluster.runSeconds(5);
 
         cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(2));
@@ -854,7 +833,7 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    void restoresNoBlockFromTheBytesOfAFailedAppend() throws IOException {
+    void servesNoBlockFromTheBytesOfAFailedAppend() throws IOException {
         startAppend(GO_CLIENT);
         appendAndSync(cluster.getStorageNode(0));
         cluster.getStorageNode(0).crash();
@@ -865,9 +844,7 @@ class RecoveryEvidenceTest {
         cluster.nodes.startNode(cluster.getStorageNode(0));
         cluster.runSeconds(30);
 
-        assertThatThrownBy(() -> cluster.callAdmin(
-                        RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.getDefaultInstance()))
-                .hasMessageContaining("no node could copy 1 ");
+        assertThat(getLastBlockNodes()).isEmpty();
     }
 
     @ParameterizedTest
@@ -903,15 +880,12 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    void restoresNoBlockFromAFinalizedReplicaOfAFailedAppend() throws IOException {
+    void servesNoBlockFromAFinalizedReplicaOfAFailedAppend() throws IOException {
         closeFailedAppendAsLost();
         long appendedBlockId = appendDifferentBytes(1000);
         cluster.runSeconds(30);
         cluster.killAndDeclareLost(cluster.findHolders(appendedBlockId).toArray(SimulatedNode[]::new));
         cluster.nodes.startNode(cluster.getStorageNode(0));
-        cluster.runSeconds(2);
-
-        cluster.callAdmin(RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.getDefaultInstance());
 
         cluster.runSeconds(2);
         assertThat(getLastBlockNodes()).isEmpty();

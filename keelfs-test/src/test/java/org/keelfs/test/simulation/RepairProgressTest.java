@@ -390,11 +390,11 @@ class RepairProgressTest {
     }
 
     @Test
-    void keepsDrainingANodeWithTheOnlyReplicaThatIsNewerThanTheMetadata() throws IOException {
+    void keepsDrainingANodeWithTheOnlyReplicaThatIsOfASkippedIncarnation() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         SimulatedNode holder = cluster.getStorageNode(0);
         try (ReplicaWriter writer =
-                cluster.getStore(holder).resumeReplica(blockId, 0, 1000, BLOCK_LENGTH, BLOCK_LENGTH)) {
+                cluster.getStore(holder).resumeReplica(blockId, 0, (1L << 48) + 1, BLOCK_LENGTH, BLOCK_LENGTH)) {
             ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
             writer.finalizeReplica();
         }

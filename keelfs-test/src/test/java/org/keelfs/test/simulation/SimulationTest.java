@@ -54,6 +54,18 @@ class SimulationTest {
         LongStream.range(0, SEED_COUNT / 3).parallel().forEach(seed -> new Scenario(seed, false).run());
     }
 
+    /** Replay a failure with {@code bin/keelfs-simulate --restores --replay SEED}. */
+    @Test
+    void restoresEveryFileOfBackupsInRandomOrder() {
+        Set<String> eventNames = LongStream.range(0, SEED_COUNT / 3)
+                .parallel()
+                .mapToObj(seed -> new RestoreScenario(seed).run())
+                .flatMap(result -> result.counts().keySet().stream())
+                .collect(Collectors.toSet());
+
+        assertThat(eventNames).contains("order RESTORE_TRASH", "order SEAL", "order COPY", "order DELETE");
+    }
+
     @Test
     void plantedBugsStillMatchTheSource() throws IOException {
         for (PlantedBug bug : PlantedBug.ALL) {

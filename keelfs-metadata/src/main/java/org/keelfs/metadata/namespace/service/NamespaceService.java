@@ -35,7 +35,6 @@ import org.keelfs.metadata.namespace.proto.FormatEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.read.ConcurrentQueries;
 import org.keelfs.metadata.namespace.read.QueryResult;
-import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.retry.CallOutcome;
 
 /**
@@ -128,8 +127,9 @@ public final class NamespaceService implements AutoCloseable {
         treeHandlers.setQuorumReached(quorumReached);
     }
 
-    public BlockReplacer getBlockReplacer() {
-        return writeHandlers.getBlockReplacer();
+    /** Appends an edit on the server's own account, also in safe mode. */
+    public void appendServerEdit(NamespaceEdit.Builder edit) {
+        edits.appendServerEdit(edit);
     }
 
     /** Resumes the closes that wait for a replica of {@code blockId}. It may append edits. */

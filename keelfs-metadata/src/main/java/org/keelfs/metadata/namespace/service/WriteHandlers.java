@@ -19,7 +19,6 @@ import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
-import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.namespace.write.CompleteCalls;
 import org.keelfs.metadata.namespace.write.FsyncCalls;
 import org.keelfs.metadata.namespace.write.LeaseManager;
@@ -35,14 +34,12 @@ final class WriteHandlers {
     private final LeaseManager leaseManager;
     private final CompleteCalls completions;
     private final PrefixCopies prefixCopies;
-    private final BlockReplacer blockReplacer;
 
     WriteHandlers(CallHandlers handlers, CallSupport support, EditLog editLog, EventLoop loop, Clock clock) {
         this.editLog = editLog;
         leaseManager = new LeaseManager(support, clock);
         completions = new CompleteCalls(support, leaseManager, loop, clock);
         prefixCopies = new PrefixCopies(support);
-        blockReplacer = new BlockReplacer(support, prefixCopies);
         PrefixCopyCalls prefixCopyCalls = new PrefixCopyCalls(support, prefixCopies);
         OpenFileCalls openFiles = new OpenFileCalls(support, leaseManager, prefixCopyCalls);
         PipelineCalls pipelines = new PipelineCalls(support, leaseManager, completions);
@@ -80,10 +77,6 @@ final class WriteHandlers {
                 .addBooleanChange(Complete.class, completions::complete)
                 .addBooleanChange(Truncate.class, new TruncateCalls(support, leaseManager, prefixCopyCalls)::truncate)
                 .addQuery(RenewLease.class, (_, request) -> leaseManager.renewLeases(request.clientName()));
-    }
-
-    BlockReplacer getBlockReplacer() {
-        return blockReplacer;
     }
 
     void setQuorumReached(boolean quorumReached) {

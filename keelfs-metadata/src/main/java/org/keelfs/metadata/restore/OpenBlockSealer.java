@@ -1,0 +1,226 @@
+package org.keelfs.metadata.restore;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.SealOrder;
+import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.proto.CloseEdit;
+import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.order.OrderGroup;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.recovery.BlockRecovery;
+import org.keelfs.metadata.replication.ClusterView;
+
+/**
+ * Closes the files that were open at the backup. The holders of a file's open block state their replicas, and {@link SealRule}
+ * chooses among them. No replica changes, so every other backup still finds its bytes. Apply thread only.
+ */
+final class OpenBlockSealer {
+    /** Each block's holders read their whole replicas. */
+    private static final int MAX_RUNNING_COUNT = 64;
+
+    /** Bounds the records that one task of the apply thread appends. */
+    private static final int MAX_FILES_PER_PASS = 4096;
+
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+
+    private final RestoredBlocks restored;
+    private final ClusterView cluster;
+    private final OrderSender orders;
+    private final BlockRecovery recovery;
+    private final NamespaceState namespace;
+    private final Consumer<NamespaceEdit.Builder> editAppender;
+    private final TrashRestorer trash;
+    private final Queue<Long> waitingBlockIds = new ArrayDeque<>();
+
+    /** When each block that an attempt has left open is tried again. */
+    private final Long2LongMap retryNanosByBlockId = new Long2LongOpenHashMap();
+
+    private int runningCount;
+
+    OpenBlockSealer(
+            RestoredBlocks restored,
+            OrderSender orders,
+            BlockRecovery recovery,
+            NamespaceState namespace,
+            Consumer<NamespaceEdit.Builder> editAppender,
+            TrashRestorer trash) {
+        this.restored = restored;
+        this.orders = orders;
+        this.recovery = recovery;
+        this.namespace = namespace;
+        this.editAppender = editAppender;
+        this.trash = trash;
+        cluster = restored.cluster();
+    }
+
+    /** Returns the leases of the files that have been open since the backup. */
+    List<Lease> findRestoredLeases() {
+        return cluster.leases().getRecoveringLeases().stream()
+                .filter(lease ->
+                        lease.getRestored() && namespace.getTree().isWithin(lease.getInode(), DirectoryTree.ROOT))
+                .toList();
+    }
+
+    /** Returns whether a file has not had its first attempt, and can have it now. */
+    boolean hasUntriedFile() {
+        return trash.isComplete()
+                && findRestoredLeases().stream()
+                        .anyMatch(lease -> !retryNanosByBlockId.containsKey(findOpenBlock(lease)));
+    }
+
+    /** Discards the state of blocks that have been deleted. */
+    void dropDeletedBlocks() {
+        for (long blockId : retryNanosByBlockId.keySet().toLongArray()) {
+            if (restored.findSealRule(blockId) == null) {
+                dropBlock(blockId);
+            }
+        }
+    }
+
+    /** Starts the attempts that are due, once no volume can hold a replica that is unknown or in its trash. */
+    void startPass() {
+        if (runningCount > 0 || !trash.isComplete()) {
+            return;
+        }
+        findRestoredLeases().stream()
+                .filter(lease -> isDue(findOpenBlock(lease)))
+                .limit(MAX_FILES_PER_PASS)
+                .forEach(lease -> {
+                    long blockId = findOpenBlock(lease);
+                    if (blockId == 0) {
+                        editAppender.accept(NamespaceEdit.newBuilder()
+                                .setClose(CloseEdit.newBuilder().setInode(lease.getInode())));
+                    } else {
+                        waitingBlockIds.add(blockId);
+                    }
+                });
+        startAttempts();
+    }
+
+    private boolean isDue(long blockId) {
+        return !retryNanosByBlockId.containsKey(blockId)
+                || restored.getNowNanos() - retryNanosByBlockId.get(blockId) >= 0
+                || recovery.isLossAccepted(blockId);
+    }
+
+    private void startAttempts() {
+        while (runningCount < MAX_RUNNING_COUNT && !waitingBlockIds.isEmpty()) {
+            long blockId = waitingBlockIds.remove();
+            int[] holders = restored.getReplicas(blockId).stream()
+                    .filter(classified -> restored.isUsable(classified.replica()))
+                    .mapToInt(ClassifiedReplica::nodeIndex)
+                    .distinct()
+                    .toArray();
+            if (holders.length == 0) {
+                finishAttempt(blockId, Map.of());
+            } else {
+                runningCount++;
+                sendSealOrders(blockId, holders);
+            }
+        }
+    }
+
+    private void sendSealOrders(long blockId, int[] holders) {
+        Order order = Order.newBuilder()
+                .setSeal(SealOrder.newBuilder().setBlockId(blockId))
+                .build();
+        Map<Integer, OrderResult> resultsByNode = new TreeMap<>();
+        OrderGroup.sendToAll(
+                holders,
+                (nodeIndex, onResult) -> orders.sendOrder(nodeIndex, order.toBuilder(), result -> {
+                    resultsByNode.put(nodeIndex, result);
+                    onResult.accept(result);
+                }),
+                _ -> restored.awaitReports(() -> areReported(resultsByNode), () -> {
+                    runningCount--;
+                    finishAttempt(blockId, resultsByNode);
+                    startAttempts();
+                }));
+    }
+
+    private boolean areReported(Map<Integer, OrderResult> resultsByNode) {
+        return resultsByNode.entrySet().stream()
+                .allMatch(entry -> entry.getValue().getOutcome() != Outcome.OUTCOME_DONE
+                        || restored.isReported(entry.getKey(), entry.getValue().getReplica()));
+    }
+
+    private void finishAttempt(long blockId, Map<Integer, OrderResult> resultsByNode) {
+        SealRule rule = restored.findSealRule(blockId);
+        if (rule == null || !namespace.getTree().isWithin(cluster.blocks().getOwner(blockId), DirectoryTree.ROOT)) {
+            dropBlock(blockId);
+            return;
+        }
+        if (!trash.isComplete() || cluster.safeMode().getStatus().needsOperator()) {
+            return;
+        }
+        retryNanosByBlockId.put(blockId, restored.getNowNanos() + RETRY_INTERVAL.toNanos());
+        List<SealRule.Candidate> candidates = new ArrayList<>();
+        for (Map.Entry<Integer, OrderResult> entry : resultsByNode.entrySet()) {
+            OrderResult result = entry.getValue();
+            if (result.getOutcome() == Outcome.OUTCOME_UNKNOWN || result.getOutcome() == Outcome.OUTCOME_REFUSED) {
+                return;
+            }
+            if (result.getOutcome() == Outcome.OUTCOME_DONE) {
+                candidates.add(restored.createCandidate(entry.getKey(), result.getReplica(), result.getFinalized()));
+            }
+        }
+        SealRule.Decision decision = rule.decideVersion(candidates, findUnseenReason(blockId, candidates));
+        if (decision.lossRisk() != null && !recovery.isLossAccepted(blockId)) {
+            recovery.recordLossRisk(blockId, decision.lossRisk());
+            return;
+        }
+        editAppender.accept(NamespaceEdit.newBuilder()
+                .setFinishRecovery(FinishRecoveryEdit.newBuilder()
+                        .setInode(cluster.blocks().getOwner(blockId))
+                        .setGeneration(decision.stamp())
+                        .setLastLength(decision.length())
+                        .addAllMembers(decision.holders())
+                        .setPinsStamp(!decision.holders().isEmpty())));
+        dropBlock(blockId);
+    }
+
+    /** Returns why the block may have a replica that is not among {@code candidates}, or null. */
+    private @Nullable String findUnseenReason(long blockId, List<SealRule.Candidate> candidates) {
+        for (ClassifiedReplica classified : restored.getReplicas(blockId)) {
+            if (candidates.stream().noneMatch(candidate -> candidate.nodeIndex() == classified.nodeIndex())) {
+                return "the replica on "
+                        + cluster.roster().getNode(classified.nodeIndex()).name() + " is unusable";
+            }
+        }
+        if (trash.hasFailed(blockId)) {
+            return "a replica cannot be restored from the trash";
+        }
+        return cluster.roster().getNodes().stream()
+                .filter(node -> cluster.roster().hasVolume(node, RosterVolume::isLost))
+                .findFirst()
+                .map(node -> "a lost volume of " + node.name() + " may have more")
+                .orElse(null);
+    }
+
+    private void dropBlock(long blockId) {
+        retryNanosByBlockId.remove(blockId);
+        recovery.cancelRecovery(blockId);
+    }
+
+    private long findOpenBlock(Lease lease) {
+        return namespace.getFileBlocks().findOpenBlock(lease.getInode());
+    }
+}

@@ -1,0 +1,82 @@
+package org.keelfs.metadata.restore;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the stamp and length of a block that was open at the backup. It does no I/O.
+ *
+ * <p>No later incarnation writes the block, so every replica from the committed stamp on starts with the same acknowledged bytes.
+ * Beyond them, replicas with different stamps can differ: one has an unacknowledged tail, and another a later append. The block
+ * therefore takes the stamp of one replica, and afterwards accepts no other stamp.
+ *
+ * @param committedStamp the block's stamp in the backup
+ * @param savedLength the length before the last writer's pipeline was set up
+ * @param recordedLength the length that the writer had recorded, at least {@code savedLength}
+ * @param memberCount the size of the pipeline in the backup
+ */
+record SealRule(long committedStamp, long savedLength, long recordedLength, int memberCount) {
+    /** An intact replica. {@code member} is set if its node was in the pipeline. */
+    record Candidate(int nodeIndex, long stamp, long length, boolean finalized, boolean member) {}
+
+    /**
+     * The version to seal, which is only safe if {@code lossRisk} is null.
+     *
+     * @param holders the nodes whose replica has this version
+     */
+    record Decision(
+            long stamp,
+            long length,
+            List<Integer> holders,
+            @Nullable String lossRisk) {}
+
+    /** Orders replicas from the worst to the best. A repair copy of a block that was truncated after the backup can be short. */
+    Comparator<Candidate> getRanking() {
+        return Comparator.<Candidate, Boolean>comparing(candidate -> candidate.stamp() >= committedStamp)
+                .thenComparingLong(candidate -> Math.min(candidate.length(), recordedLength))
+                .thenComparingLong(Candidate::stamp)
+                .thenComparingLong(Candidate::length);
+    }
+
+    /** {@code unseenReason} is why a replica that is not among {@code candidates} may exist, or null if none can. */
+    Decision decideVersion(List<Candidate> candidates, @Nullable String unseenReason) {
+        // A block that was never appended to has had one writer, so a replica with an older stamp is a prefix of it
+        // too.
+        Candidate best = candidates.stream()
+                .filter(candidate -> candidate.length() >= Math.max(1, savedLength))
+                .filter(candidate -> candidate.stamp() >= committedStamp || savedLength == 0)
+                .max(getRanking())
+                .orElse(null);
+        String lossRisk = findLossRisk(best, candidates, unseenReason);
+        if (best == null) {
+            return new Decision(committedStamp, savedLength, List.of(), lossRisk);
+        }
+        List<Integer> holders = candidates.stream()
+                .filter(candidate -> candidate.stamp() == best.stamp() && candidate.length() == best.length())
+                .map(Candidate::nodeIndex)
+                .toList();
+        return new Decision(best.stamp(), best.length(), holders, lossRisk);
+    }
+
+    private @Nullable String findLossRisk(
+            @Nullable Candidate best, List<Candidate> candidates, @Nullable String unseenReason) {
+        long length = best == null ? 0 : best.length();
+        if (length < recordedLength) {
+            return "the backup records " + recordedLength + " bytes, but the longest usable replica has " + length;
+        }
+        if (best != null && best.stamp() < committedStamp) {
+            return "no replica has the backup's generation stamp " + committedStamp + " or a later one";
+        }
+        // Only a replica with every acknowledged byte gets a new stamp, or is finalized by its writer.
+        boolean isComplete =
+                best != null && (best.stamp() > committedStamp || (best.finalized() && length > savedLength));
+        // Every member had those bytes, and a second one reveals an old disk.
+        long intactMemberCount = candidates.stream()
+                .filter(candidate -> candidate.member() && candidate.stamp() >= committedStamp)
+                .count();
+        return isComplete || intactMemberCount >= Math.min(2, memberCount) || unseenReason == null
+                ? null
+                : "it was open at the backup, " + length + " of its bytes are known, and " + unseenReason;
+    }
+}

@@ -1,0 +1,110 @@
+package org.keelfs.metadata.restore;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.order.proto.RestoreTrashOrder;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.Replica;
+import org.keelfs.metadata.block.Verdict;
+
+/** Selects the trash entries that the blocks of a restored backup lack. It does no I/O. Apply thread only. */
+final class TrashSelector {
+    private final RestoredBlocks restored;
+    private final BlockTable blocks;
+
+    /** The nodes whose entry has been selected and not released. Each counts as a replica. */
+    private final SetMultimap<Long, Integer> restoringNodesByBlockId = HashMultimap.create();
+
+    TrashSelector(RestoredBlocks restored) {
+        this.restored = restored;
+        blocks = restored.cluster().blocks();
+    }
+
+    /** Returns at most one of the node's {@code entries} for each block. The caller passes the result to {@link #releaseItems}. */
+    List<RestoreTrashOrder.Item> selectItems(int nodeIndex, List<ReplicaVersion> entries) {
+        List<RestoreTrashOrder.Item> items = new ArrayList<>();
+        entries.stream()
+                .filter(entry ->
+                        blocks.exists(entry.getBlockId()) && restored.isOfThisHistory(entry.getGenerationStamp()))
+                .collect(Collectors.groupingBy(ReplicaVersion::getBlockId, LinkedHashMap::new, Collectors.toList()))
+                .forEach((blockId, blockEntries) -> {
+                    ClassifiedReplica existing = restored.findReplica(blockId, nodeIndex);
+                    ReplicaVersion selected = blocks.isOpen(blockId)
+                            ? selectForOpenBlock(nodeIndex, blockEntries, existing)
+                            : selectForClosedBlock(blockEntries, existing);
+                    if (selected != null) {
+                        restoringNodesByBlockId.put(blockId, nodeIndex);
+                        items.add(RestoreTrashOrder.Item.newBuilder()
+                                .setReplica(selected)
+                                .setReplacedStamp(
+                                        existing == null
+                                                ? 0
+                                                : existing.replica().stamp())
+                                .build());
+                    }
+                });
+        return items;
+    }
+
+    /** Stops counting {@code items}, which have been reported or have failed. */
+    void releaseItems(int nodeIndex, List<RestoreTrashOrder.Item> items) {
+        items.forEach(item -> restoringNodesByBlockId.remove(item.getReplica().getBlockId(), nodeIndex));
+    }
+
+    /** A replica that another backup may need gives way only to the block's first current one. */
+    private @Nullable ReplicaVersion selectForClosedBlock(
+            List<ReplicaVersion> entries, @Nullable ClassifiedReplica existing) {
+        long blockId = entries.getFirst().getBlockId();
+        Set<Integer> holders = new HashSet<>(restoringNodesByBlockId.get(blockId));
+        for (int nodeIndex : restored.cluster().locations().getCurrentNodes(blockId)) {
+            holders.add(nodeIndex);
+        }
+        Verdict verdict = existing == null ? null : existing.verdict();
+        if (verdict == Verdict.CURRENT
+                || holders.size() >= (verdict == Verdict.UNKNOWN ? 1 : blocks.getReplication(blockId))) {
+            return null;
+        }
+        return entries.stream()
+                .filter(entry -> restored.cluster()
+                        .locations()
+                        .wouldBeCurrent(blockId, entry.getGenerationStamp(), entry.getLength()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The block's length is unknown, so each node gets its best replica. Only the node knows the length of an unfinalized one. */
+    private @Nullable ReplicaVersion selectForOpenBlock(
+            int nodeIndex, List<ReplicaVersion> entries, @Nullable ClassifiedReplica existing) {
+        SealRule rule = restored.findSealRule(entries.getFirst().getBlockId());
+        if (rule == null) {
+            return null;
+        }
+        Comparator<ReplicaVersion> ranking =
+                Comparator.comparing(entry -> restored.createCandidate(nodeIndex, entry, false), rule.getRanking());
+        ReplicaVersion best = entries.stream().max(ranking).orElseThrow();
+        if (best.getGenerationStamp() < rule.committedStamp()) {
+            return null;
+        }
+        if (existing == null || !restored.isUsable(existing.replica())) {
+            return best;
+        }
+        Replica replica = existing.replica();
+        long length = replica.isFinalized() || replica.stamp() == best.getGenerationStamp()
+                ? replica.length()
+                : Math.max(replica.length(), rule.recordedLength());
+        return ranking.compare(best, OrderProtocol.createVersion(replica.blockId(), replica.stamp(), length)) > 0
+                ? best
+                : null;
+    }
+}

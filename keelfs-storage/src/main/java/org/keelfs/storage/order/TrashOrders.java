@@ -1,0 +1,131 @@
+package org.keelfs.storage.order;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.ListTrashOrder;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.order.proto.RestoreTrashOrder;
+import org.keelfs.core.order.proto.TrashPage;
+import org.keelfs.core.runtime.StallScope;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.TrashedReplica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lists the trash for the active server, and restores the entries that it selects. Thread-safe; the methods block on disks. */
+final class TrashOrders {
+    private static final Logger LOG = LoggerFactory.getLogger(TrashOrders.class);
+
+    private static final Comparator<TrashedReplica> LISTING_ORDER = Comparator.comparing(
+            TrashedReplica::replica,
+            Comparator.comparingLong(Replica::blockId)
+                    .thenComparing(Replica::generationStamp, Comparator.reverseOrder())
+                    .thenComparing(Replica::length, Comparator.reverseOrder()));
+
+    private final ReplicaStore store;
+    private final Runnable rejectionRechecker;
+
+    /** The latest listing, until its last page has been returned. */
+    private List<TrashedReplica> listing = List.of();
+
+    private int nextIndex;
+    private volatile Map<ReplicaVersion, TrashedReplica> latestPage = Map.of();
+
+    /** {@code rejectionRechecker} runs at the start of each listing, which follows a restore. */
+    TrashOrders(ReplicaStore store, Runnable rejectionRechecker) {
+        this.rejectionRechecker = rejectionRechecker;
+        this.store = store;
+    }
+
+    OrderResult listTrash(ListTrashOrder order) throws IOException {
+        if (order.getStartIndex() != 0) {
+            return takePage(order.getStartIndex());
+        }
+        rejectionRechecker.run();
+        return startListing(store.listTrash().stream()
+                .filter(trashed -> trashed.replica().state() != ReplicaState.CORRUPT
+                        && trashed.replica().generationStamp() < order.getEndStamp())
+                .sorted(LISTING_ORDER)
+                .toList());
+    }
+
+    /** Tries every item. The result names the blocks of those that failed. */
+    OrderResult restoreReplicas(RestoreTrashOrder order) {
+        OrderResult.Builder result = OrderResult.newBuilder().setOutcome(Outcome.OUTCOME_DONE);
+        for (RestoreTrashOrder.Item item : order.getItemsList()) {
+            if (StallScope.isInnermostStalled()) {
+                return OrderExecutor.VOLUME_TIMED_OUT;
+            }
+            try {
+                result.setReplicaCount(result.getReplicaCount() + (restoreReplica(item) ? 1 : 0));
+            } catch (IOException e) {
+                long blockId = item.getReplica().getBlockId();
+                LOG.warn("Cannot restore the replica of block {} from the trash: {}", blockId, e.toString());
+                result.addFailedBlockIds(blockId);
+            }
+        }
+        return result.build();
+    }
+
+    /** Returns false if the node's replica already has the entry's bytes. */
+    private boolean restoreReplica(RestoreTrashOrder.Item item) throws IOException {
+        ReplicaVersion version = item.getReplica();
+        TrashedReplica trashed = latestPage.get(version);
+        if (trashed == null) {
+            throw new IOException("the latest page of the listing does not have it");
+        }
+        Replica existing = store.findReplica(version.getBlockId());
+        if (existing != null) {
+            if (existing.state() != ReplicaState.CORRUPT
+                    && existing.generationStamp() == version.getGenerationStamp()
+                    && existing.length() >= version.getLength()) {
+                return false;
+            }
+            store.deleteReplica(version.getBlockId(), item.getReplacedStamp());
+        }
+        store.restoreReplica(trashed);
+        return true;
+    }
+
+    private synchronized OrderResult startListing(List<TrashedReplica> entries) {
+        listing = entries;
+        nextIndex = 0;
+        return takePage(0);
+    }
+
+    private synchronized OrderResult takePage(int startIndex) {
+        if (startIndex != nextIndex) {
+            return OrderProtocol.createResult(
+                    Outcome.OUTCOME_FAILED, "start_index is " + startIndex + ", expected 0 or " + nextIndex);
+        }
+        nextIndex = Math.min(startIndex + OrderProtocol.MAX_BLOCKS_PER_ORDER, listing.size());
+        List<TrashedReplica> entries = listing.subList(startIndex, nextIndex);
+        Map<ReplicaVersion, TrashedReplica> entriesByVersion = new HashMap<>();
+        entries.forEach(trashed -> entriesByVersion.put(getVersion(trashed), trashed));
+        latestPage = entriesByVersion;
+        TrashPage.Builder page = TrashPage.newBuilder()
+                .addAllReplicas(entries.stream().map(TrashOrders::getVersion).toList())
+                .setLast(nextIndex == listing.size());
+        if (page.getLast()) {
+            listing = List.of();
+            nextIndex = 0;
+        }
+        return OrderResult.newBuilder()
+                .setOutcome(Outcome.OUTCOME_DONE)
+                .setTrashPage(page)
+                .build();
+    }
+
+    private static ReplicaVersion getVersion(TrashedReplica trashed) {
+        Replica replica = trashed.replica();
+        return OrderProtocol.createVersion(replica.blockId(), replica.generationStamp(), replica.length());
+    }
+}

@@ -1,0 +1,84 @@
+package org.keelfs.test.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.backup.BackupDirectory;
+import org.keelfs.journal.backup.CommittedLogSource;
+import org.keelfs.journal.node.NodeRestorer;
+import org.keelfs.journal.proto.BackupManifest;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.metadata.restore.RestoreRecords;
+import org.keelfs.sim.SimulatedNode;
+
+/** A backup of the whole committed log. The journal nodes must not have trimmed it, which they do only after a second checkpoint. */
+record SimulatedBackup(BackupManifest manifest, List<List<Batch>> logFiles) {
+    private static final Path DIRECTORY = Path.of("/backup");
+
+    /** Restore epochs are Unix times. */
+    private static final long FIRST_RESTORE_EPOCH = 1_800_000_000;
+
+    static SimulatedBackup createBackup(SimulatedCluster cluster) {
+        // The writer tells the journal nodes of the latest commit.
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        try (CommittedLogSource log =
+                new CommittedLogSource(cluster.clientMachine.getRuntime(), cluster.configuration)) {
+            Position end = cluster.simulation.awaitResult(log.findEnd()).position();
+            List<List<Batch>> logFiles = new ArrayList<>();
+            for (long nextId = 1; nextId <= end.getTransactionId(); ) {
+                logFiles.add(cluster.simulation.awaitResult(log.read(nextId, end)));
+                nextId = Positions.getLastTransactionId(logFiles.getLast().getLast()) + 1;
+            }
+            BackupManifest manifest = BackupManifest.newBuilder()
+                    .setClusterId(cluster.configuration.get(ClusterSettings.CLUSTER_ID))
+                    .setNamespaceId(cluster.simulation.awaitResult(log.findNamespaceId()))
+                    .setLogBase(Positions.ORIGIN)
+                    .setLogEnd(end)
+                    .setLogFileCount(logFiles.size())
+                    .build();
+            return new SimulatedBackup(manifest, logFiles);
+        }
+    }
+
+    /** Follows the runbook until the journal nodes and the metadata servers have been started on the restored log. */
+    void restoreJournal(SimulatedCluster cluster) {
+        long epoch = FIRST_RESTORE_EPOCH + cluster.simulation.nowNanos() / 1_000_000;
+        for (SimulatedNode machine : cluster.serverMachines) {
+            machine.crash();
+            machine.getDisk().erase();
+        }
+        for (SimulatedNode machine : cluster.journalMachines) {
+            machine.crash();
+            machine.getDisk().erase();
+            NodeRuntime runtime = machine.start();
+            try {
+                writeBackup(new BackupDirectory(runtime.getDisk(), DIRECTORY));
+                new NodeRestorer(runtime, cluster.configuration, DIRECTORY, epoch)
+                        .restore(
+                                cluster.journalMachines.indexOf(machine),
+                                SimulatedCluster.DATA_DIRECTORY,
+                                RestoreRecords.createRecords("simulated backup"));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            machine.crash();
+        }
+        cluster.journalMachines.forEach(cluster::startNode);
+        cluster.serverMachines.forEach(cluster::startNode);
+    }
+
+    private void writeBackup(BackupDirectory directory) throws IOException {
+        directory.create();
+        for (int fileIndex = 0; fileIndex < logFiles.size(); fileIndex++) {
+            directory.writeLogFile(fileIndex, logFiles.get(fileIndex));
+        }
+        directory.writeManifest(manifest);
+    }
+}

@@ -1,0 +1,210 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
+
+/** A file that was open at the backup is closed with at least its synced bytes, and no replica gets a new stamp. */
+class RestoreOpenFilesTest extends RestoreFixture {
+    @Test
+    void stopsTheWriterAndSyncsItsBytesUnderTheOldStamp() throws IOException {
+        OpenFile file = cluster.createFile("/open", 1, 0);
+        long blockId = file.block().blockId();
+        ReplicaWriter writer = cluster.writeReplica(getNode(0), file.block(), 700);
+
+        restoreBackup(createBackup());
+
+        assertFile("/open", blockId, 700, 1);
+        assertThatThrownBy(() -> ScriptedCluster.writeBytes(writer, blockId, 800))
+                .hasMessageContaining("stopped");
+        getNode(0).losePower();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(5);
+        assertFile("/open", blockId, 700, 1);
+        assertThat(getStore(0).findReplica(blockId).generationStamp())
+                .isEqualTo(file.block().generation());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA_CLIENT, GO_CLIENT})
+    void keepsAnAppendWhoseReplicaHasMovedAndBeenDeleted(String clientName) throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        BlockVersion block = startAppend("/file", clientName);
+        SimulatedBackup backup = createBackup();
+        cluster.call(new ClientRequest.Complete("/file", 0, clientName, block));
+        cluster.writeReplica(getNode(1), block, 2 * BLOCK_LENGTH).finalizeReplica();
+        getNode(0).getDisk().delete(cluster.getReplicaFile(getNode(0), blockId));
+        deleteFile("/file");
+
+        restoreBackup(backup);
+        assertFile("/file", blockId, 2 * BLOCK_LENGTH, 1);
+        restoreBackup(backup);
+        assertFile("/file", blockId, 2 * BLOCK_LENGTH, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA_CLIENT, GO_CLIENT})
+    void closesAnUnusedAppendAndFilesWithoutBytes(String clientName) throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        cluster.call(new ClientRequest.Append("/file", clientName, false));
+        cluster.createFile("/unwritten", 3);
+        cluster.call(new ClientRequest.Create("/empty", 0644, clientName, true, false, true, 3, 1 << 20));
+
+        restoreBackup(createBackup());
+
+        assertFile("/file", blockId, BLOCK_LENGTH, 3);
+        cluster.assertClosedWithLength("/unwritten", 0);
+        cluster.assertClosedWithLength("/empty", 0);
+    }
+
+    @Test
+    void waitsForAnUnreportedHolderAndFencesTheWriterMeanwhile() throws IOException {
+        OpenFile file = cluster.createFile("/open", 3, 0, 1, 2);
+        cluster.writeReplica(getNode(0), file.block(), 700).finalizeReplica();
+        SimulatedBackup backup = createBackup();
+        getNode(0).crash();
+        restoreBackup(backup);
+
+        assertThatThrownBy(() ->
+                        cluster.call(new ClientRequest.UpdateBlockForPipeline(ScriptedCluster.WRITER, file.block())))
+                .hasMessageContaining("lease");
+        assertThat(cluster.call(new ClientRequest.RecoverLease("/open", "other")))
+                .isFalse();
+        cluster.runSeconds(15);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
+        assertThatThrownBy(this::discardHistory).hasMessageContaining("1 files have been open");
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+
+        assertFile("/open", file.block().blockId(), 700, 3);
+        assertThat(getBlocks("/open").getFirst().block().generation())
+                .isEqualTo(file.block().generation());
+    }
+
+    /** The discarded history recovered the block without the unacknowledged tail, and appended other bytes. */
+    @Test
+    void acceptsNoLaterStampWithOtherBytesThanTheSealedOnes() throws IOException {
+        cluster = new ScriptedCluster(1, 4, Map.of());
+        OpenFile file = cluster.createFile("/open", 3, 0, 1, 2);
+        long blockId = file.block().blockId();
+        SimulatedBackup backup = createBackup();
+        cluster.writeReplica(getNode(0), file.block(), 900).sync();
+        cluster.writeReplica(getNode(1), file.block(), 700).sync();
+        cluster.writeReplica(getNode(2), file.block(), 700).sync();
+        try (ReplicaWriter writer = getStore(2).resumeReplica(blockId, 0, 1000, 700, 700)) {
+            ScriptedCluster.writeBytes(writer, blockId + 1, BLOCK_LENGTH);
+            writer.finalizeReplica();
+        }
+        getNode(2).crash();
+        restoreBackup(backup);
+        cluster.killAndDeclareLost(getNode(2));
+        cluster.runSeconds(15);
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+
+        cluster.nodes.startStoppedNodes();
+        cluster.restartServers();
+        cluster.runSeconds(15);
+
+        assertFile("/open", blockId, 900, 3);
+    }
+
+    @Test
+    void replacesAShorterReplicaOfTheDiscardedHistory() throws IOException {
+        OpenFile file = cluster.createFile("/open", 3);
+        long blockId = file.block().blockId();
+        SimulatedBackup backup = createBackup();
+        for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+            cluster.writeReplica(getNode(nodeIndex), new BlockVersion(blockId, 1000 + nodeIndex, 0), 700 + nodeIndex)
+                    .finalizeReplica();
+        }
+
+        restoreBackup(backup);
+        cluster.runSeconds(15);
+
+        assertFile("/open", blockId, 702, 3);
+    }
+
+    @Test
+    void trustsASingleMemberBesideALostOneOnlyAfterDeclareLost() throws IOException {
+        OpenFile file = cluster.createFile("/open", 2, 0, 1);
+        cluster.writeReplica(getNode(0), file.block(), 700).sync();
+        SimulatedBackup backup = createBackup();
+        getNode(1).crash();
+        restoreBackup(backup);
+        cluster.killAndDeclareLost(getNode(1));
+        cluster.runSeconds(15);
+        assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("700", "a lost volume of storage-1");
+
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(15);
+
+        assertFile("/open", file.block().blockId(), 700, 2);
+        assertThat(cluster.getStatus().getBlockersList()).isEmpty();
+    }
+
+    @Test
+    void usesNoReplicaOfASkippedIncarnation() throws IOException {
+        OpenFile file = cluster.createFile("/open", 2, 0, 1);
+        long blockId = file.block().blockId();
+        SimulatedBackup backup = createBackup();
+        cluster.writeReplica(getNode(0), file.block(), 700).finalizeReplica();
+        cluster.writeReplica(getNode(1), new BlockVersion(blockId, (1L << 48) + 1, 0), BLOCK_LENGTH)
+                .finalizeReplica();
+
+        restoreBackup(backup);
+        cluster.runSeconds(15);
+
+        assertFile("/open", blockId, 700, 2);
+    }
+
+    @Test
+    void listsAnAppendWithoutAnyReplicaUntilItsFileIsDeleted() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        startAppend("/file", JAVA_CLIENT);
+        SimulatedBackup backup = createBackup();
+        SimulatedNode node = getNode(0);
+        node.crash();
+        node.getDisk().delete(cluster.getReplicaFile(node, blockId));
+        cluster.nodes.startStoppedNodes();
+
+        restoreBackup(backup);
+
+        assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("records " + BLOCK_LENGTH + " bytes");
+        assertThat(cluster.callAdmin(RepairOperations.FSCK, FsckRequest.getDefaultInstance())
+                        .getLostBlocks())
+                .isOne();
+        deleteFile("/file");
+        assertThat(cluster.getStatus().getBlockersList()).isEmpty();
+    }
+
+    @Test
+    void closesNoFileInAManualSafeMode() throws IOException {
+        OpenFile file = cluster.createFile("/open", 1, 0);
+        cluster.writeReplica(getNode(0), file.block(), 700).sync();
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        startRestore(createBackup());
+        cluster.runSeconds(10);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
+
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(2);
+
+        assertFile("/open", file.block().blockId(), 700, 1);
+    }
+}
