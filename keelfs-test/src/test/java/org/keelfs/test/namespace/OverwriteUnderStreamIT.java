@@ -558,6 +558,11 @@ class OverwriteUnderStreamIT {
             fileSystem.truncate(new Path(path), BLOCK_BYTES + 1);
 
             assertThat(session.readFile(path)).hasSize(BLOCK_BYTES + 1).containsOnly(OLD_BYTE);
+
+            try (FSDataOutputStream output = fileSystem.append(new Path(path))) {
+                output.write(NEW_BYTE);
+            }
+            assertThat(session.readFile(path)).hasSize(BLOCK_BYTES + 2).endsWith(OLD_BYTE, NEW_BYTE);
         }
     }
 
