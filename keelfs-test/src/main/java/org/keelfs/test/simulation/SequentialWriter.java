@@ -9,10 +9,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaStore;
@@ -148,6 +148,6 @@ final class SequentialWriter {
     }
 
     private boolean isJava() {
-        return ClientLibrary.of(clientName) == ClientLibrary.JAVA;
+        return ClientProfile.identifyWriter(clientName) == ClientProfile.JAVA;
     }
 }

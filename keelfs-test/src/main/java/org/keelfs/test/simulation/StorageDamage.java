@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.block.BlockTable;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.sim.SimulatedDisk;
@@ -218,7 +218,7 @@ final class StorageDamage {
             long blockId = blocks.findOpenBlock(lease.getInode());
             if (blockId != 0
                     && lease.getSavedBlockLength() > 0
-                    && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp()
+                    && ClientProfile.identifyWriter(lease.getClientName()).mayAppendWithoutNewStamp()
                     && reference.getFacts(blockId).savedLength == lease.getSavedBlockLength()) {
                 return reference.getMembers(blockId).stream()
                         .map(cluster.simulation::getNode)
