@@ -554,18 +554,26 @@ class RetriedCallsTest extends NamespaceFixture {
         assertRefused(ErrorKind.LEASE_EXPIRED, new AddBlock("/f", streamId, "DFSClient_1", null, List.of()));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The retry of an addBlock whose file was deleted gets an error instead of its first result",
-            withExceptions = AssertionError.class)
-    void retriedAddBlockOfDeletedFileReturnsItsFirstResult() {
-        call(createRequest("/f", true));
-        AddBlock addBlock = new AddBlock("/f", 0, WRITER, null, List.of());
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void retriedPipelineCallOfAWriterThatLostItsFileFailsLikeANewOne(boolean addsBlock, boolean deleted) {
+        BlockVersion block = withLength(startFile("/f"), addsBlock ? BLOCK_SIZE : 10);
+        Change<?> change = addsBlock
+                ? new AddBlock("/f", getStatus("/f").fileId(), WRITER, block, List.of())
+                : new UpdateBlockForPipeline(WRITER, block);
         CallContext context = createContext();
-        BlockVersion block = call(context, addBlock).block();
-        call(new Delete("/f", false));
+        call(context, change);
+        if (deleted) {
+            call(new Delete("/f", false));
+        } else {
+            call(new RecoverLease("/f", "other"));
+            cluster.finishRecovery(addsBlock ? 0 : 10);
+        }
+        ClientException expected = (ClientException) simulation.awaitResult(submit(change));
 
-        assertThat(call(createRetry(context), addBlock).block()).isEqualTo(block);
+        assertThat((ClientException) simulation.awaitResult(submit(createRetry(context), change)))
+                .hasMessage(expected.getMessage())
+                .returns(expected.getKind(), ClientException::getKind);
     }
 
     /** Release 0.1.0 compares the stored number with the retry count of a direct retry. */

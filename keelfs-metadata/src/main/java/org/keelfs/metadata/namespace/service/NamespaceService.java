@@ -10,6 +10,7 @@ import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Change;
 import org.keelfs.metadata.api.ClientRequest.Query;
 import org.keelfs.metadata.api.ErrorKind;
@@ -167,7 +168,11 @@ public final class NamespaceService implements AutoCloseable {
             try {
                 repeatResult(call, change, outcome);
             } catch (ClientException error) {
-                throw error.getKind() != ErrorKind.LEASE_EXPIRED && error.getKind() != ErrorKind.FILE_NOT_FOUND
+                // Other clients may have found the file open. No client sees the effect of a pipeline call whose block
+                // is lost.
+                throw !(change instanceof Append)
+                                || (error.getKind() != ErrorKind.LEASE_EXPIRED
+                                        && error.getKind() != ErrorKind.FILE_NOT_FOUND)
                         ? error
                         : new ClientException(
                                 error.getKind(),

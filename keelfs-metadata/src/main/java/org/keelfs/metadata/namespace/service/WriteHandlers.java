@@ -56,8 +56,8 @@ final class WriteHandlers {
                 .addChange(
                         AddBlock.class,
                         pipelines::addBlock,
-                        (_, request, outcome) -> pipelines.createReply(
-                                request, requireType(outcome, NamespaceEdit.ADD_BLOCK_FIELD_NUMBER)))
+                        (call, request, outcome) -> pipelines.createReply(
+                                call, request, requireType(outcome, NamespaceEdit.ADD_BLOCK_FIELD_NUMBER)))
                 .addChange(
                         UpdateBlockForPipeline.class,
                         pipelines::updateBlockForPipeline,

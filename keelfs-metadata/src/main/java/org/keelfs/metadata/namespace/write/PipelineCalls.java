@@ -125,8 +125,15 @@ public final class PipelineCalls {
         return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
     }
 
-    public LocatedBlock createReply(AddBlock request, CallOutcome outcome) throws ClientException {
-        return locateOpenBlock(requireWriterOfBlock(outcome.id(), request.clientName()));
+    /** A writer that has lost the new block, which it never wrote, gets the error of a new call. */
+    public LocatedBlock createReply(Call call, AddBlock request, CallOutcome outcome) throws ClientException {
+        try {
+            return locateOpenBlock(requireWriterOfBlock(outcome.id(), request.clientName()));
+        } catch (ClientException blockError) {
+            int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
+            var _ = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
+            throw blockError;
+        }
     }
 
     public Done abandonBlock(Call call, AbandonBlock request) throws ClientException {
@@ -183,8 +190,14 @@ public final class PipelineCalls {
                 request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setIssueGeneration(edit)));
     }
 
+    /** A writer that has lost the block, and so never committed the new stamp, gets the answer of a new call. */
     public LocatedBlock createReply(UpdateBlockForPipeline request, CallOutcome outcome) throws ClientException {
-        Lease lease = requireWriterOfBlock(outcome.id(), request.clientName());
+        Lease lease;
+        try {
+            lease = requireWriterOfBlock(outcome.id(), request.clientName());
+        } catch (ClientException refusal) {
+            return refuseRecovery(request, refusal);
+        }
         BlockVersion block =
                 new BlockVersion(outcome.id(), outcome.value(), request.block().length());
         return locator.locateForWriting(lease, block, -1, NO_NODES);
