@@ -202,6 +202,37 @@ class DuplicateIdentityTest {
         cluster.awaitConvergence();
     }
 
+    /** metadata-1 rebuilds its watermark while the writer is cut off from the copy, of which journal-2 has not heard. */
+    @Test
+    void originalElectsNoServerThatRebuiltItsWatermarkBeforeTheCopyCommitted() throws IOException {
+        cluster.runPastTimeouts();
+        nodes.get(1).pause();
+        nodes.get(2).pause();
+        network.partition(List.of(nodes.get(2)), List.of(copy, servers.get(0), servers.get(1)));
+        startCopyAtTheSameAddress();
+        servers.get(1).crash();
+        servers.get(1).getDisk().erase();
+        network.isolate(copy);
+        cluster.runPastTimeouts();
+        network.resetConnections(nodes.get(2));
+        network.heal();
+        network.isolate(copy);
+        nodes.get(2).resume();
+        cluster.runPastTimeouts();
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        network.heal();
+        List.of(nodes.get(2), servers.get(1)).forEach(network::isolate);
+        long recordId = cluster.writeRecords(1);
+        List.of(copy, nodes.get(0), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
+
+        resumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+        cluster.startJournalNode(0);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
+    }
+
     /** metadata-1 is down while the original starts and is admitted, so its watermark cannot list that process. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -405,7 +436,7 @@ class DuplicateIdentityTest {
     }
 
     /** The simulated network cannot move an IP address, so the copy's stored address is changed instead. */
-    private void commitOnCopy() throws IOException {
+    private void startCopyAtTheSameAddress() throws IOException {
         copy.getDisk().restore(nodes.get(1).getDisk().createSnapshot());
         var stateFile =
                 new MirroredFile<>(copy.getDisk(), SimulatedJournal.DIRECTORY, "state", StoredNodeState.parser());
@@ -415,6 +446,10 @@ class DuplicateIdentityTest {
         JournalNode.start(copy.start(), replaceSecondAddress(copy.getAddress()), 1, SimulatedJournal.DIRECTORY);
         network.addHostAlias("journal-1", copy);
         cluster.runPastTimeouts();
+    }
+
+    private void commitOnCopy() throws IOException {
+        startCopyAtTheSameAddress();
         network.isolate(nodes.get(0));
         CompletableFuture<Long> write = cluster.startWrite(cluster.getServer(0));
         if (!simulation.tryRunUntil(write::isDone, Duration.ofSeconds(5))) {

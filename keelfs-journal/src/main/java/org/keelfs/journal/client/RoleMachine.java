@@ -548,9 +548,9 @@ final class RoleMachine {
                     .setRank(getRank())
                     .setWatermark(watermark.getAnnounced()));
             health.completeHeartbeat(heartbeat);
-            rebuilder.completeHealth(heartbeat.getHealthBuilder(), role instanceof Active);
             announcedProcessIds = listReachableProcessIds();
             heartbeat.addAllNodeProcessIds(announcedProcessIds);
+            rebuilder.completeHeartbeat(heartbeat, role instanceof Active);
         }
 
         @Override

@@ -2,6 +2,7 @@ package org.keelfs.journal.client;
 
 import org.keelfs.journal.proto.ServerHealth;
 import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.protocol.NodeLinks;
 
 /**
@@ -9,8 +10,8 @@ import org.keelfs.journal.protocol.NodeLinks;
  * (invariant I11). An admitted majority is not enough, because it can include the paused original of a copy that has
  * committed since, which only the lost watermark knew. Confined to the journal's event loop.
  *
- * <p>A writer is live if it has echoed this server's process id. A node that relays the echo has read the writer's watermark
- * in the same heartbeat, and so knows of every copy.
+ * <p>A writer is live if it has echoed this server's process id. The same heartbeat names every process in the writer's
+ * watermark, reachable or not, so a node that relays the echo refuses the original of any copy that the writer can use.
  */
 final class WatermarkRebuilder {
     private final NodeLinks links;
@@ -24,7 +25,8 @@ final class WatermarkRebuilder {
     }
 
     /** Asks the writer for an echo while the watermark is incomplete. An active server echoes the others' requests. */
-    void completeHealth(ServerHealth.Builder health, boolean isActive) {
+    void completeHeartbeat(Heartbeat.Builder heartbeat, boolean isActive) {
+        ServerHealth.Builder health = heartbeat.getHealthBuilder();
         if (!watermark.isComplete()) {
             health.setEchoRequestId(processId);
         }
@@ -35,6 +37,9 @@ final class WatermarkRebuilder {
                     .filter(requestId -> requestId != 0)
                     .distinct()
                     .forEach(health::addEchoedIds);
+        }
+        if (health.getEchoedIdsCount() > 0) {
+            heartbeat.clearNodeProcessIds().addAllNodeProcessIds(watermark.getCurrent().getNodeProcessIdsList());
         }
     }
 
