@@ -1,8 +1,8 @@
 package org.keelfs.journal.client;
 
+import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.ServerHealth;
 import org.keelfs.journal.protocol.NodeLink;
-import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.protocol.NodeLinks;
 
 /**
@@ -39,7 +39,9 @@ final class WatermarkRebuilder {
                     .forEach(health::addEchoedIds);
         }
         if (health.getEchoedIdsCount() > 0) {
-            heartbeat.clearNodeProcessIds().addAllNodeProcessIds(watermark.getCurrent().getNodeProcessIdsList());
+            heartbeat
+                    .clearNodeProcessIds()
+                    .addAllNodeProcessIds(watermark.getCurrent().getNodeProcessIdsList());
         }
     }
 

@@ -428,7 +428,11 @@ class RepairProgressTest {
 
         slow.killAndDeclareLost(slow.getStorageNode(0));
 
-        assertDeadlineIsMet(slow, blockIds, 3);
+        slow.runSeconds(1);
+        slow.simulation.runFor(Duration.ofMillis(slow.getStatus().getRepair().getDeadlineMillis()));
+        // The moves to a third rack have begun, and a block has a fourth replica until its move ends.
+        assertThat(blockIds)
+                .allSatisfy(blockId -> assertThat(slow.findHolders(blockId)).hasSizeBetween(3, 4));
         slow.runSeconds(120);
         assertThat(blockIds)
                 .allMatch(blockId -> slow.findHolders(blockId).size() == 3 && slow.countRacks(blockId) == 3);
