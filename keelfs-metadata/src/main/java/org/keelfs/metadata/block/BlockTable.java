@@ -194,7 +194,7 @@ public final class BlockTable implements DurableState {
      * written it, and no copy has been ordered. A restore can have discarded the record of a copy.
      */
     public boolean isOnlyOnOriginalMembers(long blockId) {
-        return rows.hasOriginalMembersFlag(BlockId.getSlot(blockId)) && !mayHaveDivergentReplicas(blockId);
+        return rows.hasOriginalMembersFlag(BlockId.getSlot(blockId)) && !isFromBeforeRestore(blockId);
     }
 
     /** Returns the committed stamp. */

@@ -56,7 +56,7 @@ final class ReplicaMap {
     private final SealedBlocks sealedBlocks;
     private final MemorySegment words;
 
-    /** One bit per slot: it has replicas that do not match its row, or replicas of a deleted block. */
+    /** One bit per slot: it has replicas that do not match its row, other than by truncated bytes, or replicas of a deleted block. */
     private final MemorySegment irregularBits;
 
     private final OverflowRecords records;
@@ -240,8 +240,9 @@ final class ReplicaMap {
             records.freeRecord(slot, oldWord);
         }
         long word = encodeReplicas(slot, replicas);
-        setIrregular(
-                slot, (word & HAS_MISMATCHED_REPLICA) != 0 || (word != 0 && rows.getState(slot) == BlockRows.DELETED));
+        boolean hasMismatch =
+                (word & HAS_MISMATCHED_REPLICA) != 0 && !sealedBlocks.differOnlyByCutBytes(slot, replicas);
+        setIrregular(slot, hasMismatch || (word != 0 && rows.getState(slot) == BlockRows.DELETED));
         // The slot is irregular before the seal is read, so a concurrent recountIrregularSlots cannot miss it.
         if ((word & NO_CURRENT_REPLICA) != 0 && hasSealedPrefix(slot, replicas)) {
             word &= ~NO_CURRENT_REPLICA;

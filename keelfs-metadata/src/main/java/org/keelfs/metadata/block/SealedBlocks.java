@@ -1,5 +1,6 @@
 package org.keelfs.metadata.block;
 
+import java.util.List;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.version.FeatureVersion;
 
@@ -27,6 +28,16 @@ final class SealedBlocks {
 
     boolean isOfEarlierIncarnation(int slot) {
         return rows.getCreatingIncarnation(slot) < stamps.getIncarnation();
+    }
+
+    /** Returns whether {@code replicas} are all as a truncate leaves them. That state lasts, so no scan should visit {@code slot} for it. */
+    boolean differOnlyByCutBytes(int slot, List<Replica> replicas) {
+        return isSealed(slot)
+                && !isOfEarlierIncarnation(slot)
+                && replicas.stream()
+                        .allMatch(replica -> replica.isFinalized()
+                                && replica.stamp() == rows.getStamp(slot)
+                                && isPrefixOf(slot, replica));
     }
 
     /** Returns whether the block in {@code slot} is sealed, and {@code replica} starts with its bytes. */

@@ -60,6 +60,8 @@ class SealedBlocksTest {
 
         assertThat(locations.getCurrentNodes(blockId)).containsExactlyInAnyOrder(1, 2);
         assertThat(locations.getCoveredBlockCount()).isEqualTo(1);
+        assertThat(locations.findIrregularSlot(0, blocks.getSlotCount())).isEqualTo(-1);
+        assertThat(blocks.isOnlyOnOriginalMembers(blockId)).isTrue();
         assertThatIllegalStateException().isThrownBy(() -> blocks.reopen(blockId, new int[] {1}));
 
         blocks.delete(blockId);
@@ -68,6 +70,7 @@ class SealedBlocksTest {
         assertThat(locations.getReplicas(blockId))
                 .extracting(ClassifiedReplica::verdict)
                 .containsOnly(Verdict.OBSOLETE);
+        assertThat(locations.findIrregularSlot(0, blocks.getSlotCount())).isPositive();
         assertThat(blocks.isSealed(addClosedBlock())).isFalse();
     }
 

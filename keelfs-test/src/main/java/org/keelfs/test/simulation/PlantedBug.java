@@ -258,6 +258,21 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "new DeferredAppendWriter(replica, opener)",
                     "opener.run()"),
             new PlantedBug(
+                    "A short replica of a sealed block is current",
+                    "metadata.block.SealedBlocks",
+                    "&& replica.length() >= rows.getLength(slot)",
+                    ""),
+            new PlantedBug(
+                    "A copy of a sealed block needs a source of its length",
+                    "storage.copy.IncomingCopy",
+                    ".setSealed(version.getSealed())",
+                    ""),
+            new PlantedBug(
+                    "An old replica of a sealed block is current",
+                    "metadata.block.SealedBlocks",
+                    ": replica.stamp() >= rows.getStamp(slot)",
+                    ": true"),
+            new PlantedBug(
                     "A Go writer closes a block that no replica has",
                     "metadata.namespace.write.PipelineCalls",
                     "!completions.isOpenBlockFinalized(lease, previousLength)",
