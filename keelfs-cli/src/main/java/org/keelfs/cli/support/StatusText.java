@@ -132,6 +132,11 @@ public final class StatusText {
                         .formatted(
                                 Text.formatCount(status.getCopyOrderCount()),
                                 Text.formatCount(status.getDeleteOrderCount()))));
+        if (status.getRackMoveCount() > 0) {
+            rows.add(List.of(
+                    "Rack moves",
+                    Text.formatCount(status.getRackMoveCount()) + " of the copies are not repair: each moves a replica to another rack"));
+        }
         return rows;
     }
 

@@ -34,6 +34,9 @@ public final class FeatureVersion {
     /** Sealed blocks, with which a truncate or a restore needs no storage node. */
     public static final int SEALED_BLOCKS = V4;
 
+    /** Storage nodes take orders to describe, extend and salvage the replicas of an open block. */
+    public static final int OPEN_BLOCK_ORDERS = V4;
+
     /** The retry cache binds a request to a router, and routers state when a call arrived and on which connection. */
     public static final int ROUTER_BINDINGS = V4;
 

@@ -76,7 +76,7 @@ public final class RepairOperations {
         handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
                 .add(ACCEPT_MOVE, new NodeMoves(cluster, editLog))
                 .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
-                .add(PREVIEW_BLOCK_LOSS, (_, _, reply) -> reply.succeed(replicaActions.describeBlockLoss()))
+                .add(PREVIEW_BLOCK_LOSS, (_, _, reply) -> replicaActions.previewBlockLoss(reports::getPath, reply))
                 .add(DISCARD_HISTORY, (operator, _, reply) -> reply.succeed(historyActions.discardHistory(operator)))
                 .add(PREVIEW_HISTORY_DISCARD, (_, _, reply) -> historyActions.describeDiscard(reply))
                 .add(

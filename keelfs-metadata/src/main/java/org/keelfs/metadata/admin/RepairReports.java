@@ -89,6 +89,7 @@ public final class RepairReports {
         }
         status.setUnderReplicatedBlocks(repair.getUnderReplicatedBlockCount())
                 .setCopyOrderCount(orders.getCopyOrderCount())
+                .setRackMoveCount(repair.getRackMoveCount())
                 .setDeleteOrderCount(orders.getDeleteOrderCount())
                 .setRepair(progress);
         for (StorageNodeStatus.Builder nodeStatus : status.getNodesBuilderList()) {
@@ -244,7 +245,7 @@ public final class RepairReports {
                         && !cluster.roster().isLost(node.index()));
     }
 
-    private String getPath(long blockId) {
+    String getPath(long blockId) {
         return namespace.getTree().getPath(cluster.blocks().getOwner(blockId));
     }
 

@@ -1,7 +1,9 @@
 package org.keelfs.metadata.admin;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Locale;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -11,6 +13,7 @@ import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.proto.BlocksDeclaredLost;
 import org.keelfs.metadata.proto.SafeModeEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
+import org.keelfs.metadata.recovery.LossPreview;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 
@@ -18,17 +21,21 @@ import org.keelfs.metadata.safemode.SafeModeStatus;
 record ReplicaActions(ClusterView cluster, EditLog editLog, BlockRecovery recovery) {
     private static final int MAX_BLOCKS_PER_RECORD = 50_000;
 
-    ActionResult describeBlockLoss() throws ClientException {
+    void previewBlockLoss(LongFunction<String> pathsByBlockId, Reply<ActionResult> reply) throws ClientException {
         requireAllVolumesAccounted();
-        SafeModeStatus status = cluster.safeMode().getStatus();
-        return RepairOperations.createResult(String.format(
-                Locale.ROOT,
-                "%,d blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
-                        + " them. Their files stay, and are readable again if a replica returns.%n"
-                        + "%,d open blocks cannot be recovered. Each closes at its longest usable replica, even if saved bytes are"
-                        + " lost. One that has no such replica loses all bytes of its last writer.",
-                status.expectedBlockCount() - status.coveredBlockCount(),
-                recovery.getLossRisks().size()));
+        recovery.previewLosses(previews -> {
+            SafeModeStatus status = cluster.safeMode().getStatus();
+            // A block can have been closed or deleted while its replicas were examined.
+            List<LossPreview> openPreviews = previews.stream()
+                    .filter(preview -> cluster.blocks().exists(preview.block().blockId())
+                            && cluster.blocks().isOpen(preview.block().blockId()))
+                    .toList();
+            reply.succeed(RepairOperations.createResult(BlockLossText.describeLoss(
+                    status.expectedBlockCount() - status.coveredBlockCount(),
+                    recovery.getLossRisks().size(),
+                    openPreviews,
+                    pathsByBlockId)));
+        });
     }
 
     void declareBlocksLost(Operator operator, Reply<ActionResult> reply) throws ClientException {
@@ -39,7 +46,11 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, BlockRecovery recove
             editLog.append(RepairOperations.createRecord(
                     cluster, operator, "declare-lost missing replicas of " + openBlockCount + " open blocks"));
         }
-        declareNextBlocksLost(operator, 0, reply);
+        String suffix = openBlockCount > 0 ? "; " + openBlockCount + " open blocks are being closed" : "";
+        declareNextBlocksLost(
+                operator,
+                0,
+                count -> reply.succeed(RepairOperations.createResult("Declared " + count + " blocks lost" + suffix)));
     }
 
     private void requireAllVolumesAccounted() throws ClientException {
@@ -52,21 +63,20 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, BlockRecovery recove
         }
     }
 
-    private void declareNextBlocksLost(Operator operator, long declaredCount, Reply<ActionResult> reply) {
+    private void declareNextBlocksLost(Operator operator, long declaredCount, LongConsumer callback) {
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
         cluster.runtime().getWorkerPool("admin", 1).execute(() -> {
             LongList blockIds = scanner.findUncoveredBlocks(MAX_BLOCKS_PER_RECORD);
             cluster.applyLoop().execute(() -> {
                 // The end of the epoch fails the call.
                 if (editLog.isOpen()) {
-                    journalLostBlocks(operator, blockIds, declaredCount + blockIds.size(), reply);
+                    journalLostBlocks(operator, blockIds, declaredCount + blockIds.size(), callback);
                 }
             });
         });
     }
 
-    private void journalLostBlocks(
-            Operator operator, LongList blockIds, long declaredCount, Reply<ActionResult> reply) {
+    private void journalLostBlocks(Operator operator, LongList blockIds, long declaredCount, LongConsumer callback) {
         if (!blockIds.isEmpty()) {
             editLog.append(
                     RepairOperations.createRecord(cluster, operator, "declare-lost " + blockIds.size() + " blocks")
@@ -75,9 +85,9 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, BlockRecovery recove
                                             BlocksDeclaredLost.newBuilder().addAllBlockIds(blockIds))));
         }
         if (blockIds.size() == MAX_BLOCKS_PER_RECORD) {
-            editLog.runWhenCommitted(() -> declareNextBlocksLost(operator, declaredCount, reply));
+            editLog.runWhenCommitted(() -> declareNextBlocksLost(operator, declaredCount, callback));
         } else {
-            reply.succeed(RepairOperations.createResult("Declared " + declaredCount + " blocks lost"));
+            callback.accept(declaredCount);
         }
     }
 }

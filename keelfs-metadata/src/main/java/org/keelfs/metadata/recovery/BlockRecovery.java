@@ -1,10 +1,14 @@
 package org.keelfs.metadata.recovery;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -26,7 +30,13 @@ public final class BlockRecovery implements AutoCloseable {
     private final MemberLengths lengths;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
     private final SortedMap<Long, String> lossRisksByBlockId = new TreeMap<>();
-    private final LongSet lossAcceptedBlockIds = new LongOpenHashSet();
+    private final Long2ObjectMap<MeasuredBlock> undecidableBlocksById = new Long2ObjectOpenHashMap<>();
+    private final Map<Long, LossPreview> knownPreviewsByBlockId = new HashMap<>();
+
+    /** By block id, the length that the last preview has announced to an operator. */
+    private final Long2LongMap previewedLengthsByBlockId = new Long2LongOpenHashMap();
+
+    private final Long2LongMap acceptedLengthsByBlockId = new Long2LongOpenHashMap();
 
     public BlockRecovery(ClusterView cluster, OrderSender orderSender, BlockPlacement placement, boolean syncOnFlush) {
         this.cluster = cluster;
@@ -34,12 +44,13 @@ public final class BlockRecovery implements AutoCloseable {
         context = new RecoveryContext(
                 cluster,
                 orderSender,
+                new MemberOrders(cluster, orderSender, sessions),
                 placement,
                 new AnswerClassifier(cluster, sessions, syncOnFlush),
                 new FenceSender(
                         orderSender, cluster.liveness(), cluster.runtime().getClock()),
                 new NodePermits(cluster.applyLoop(), MAX_ATTEMPT_COUNT_PER_NODE));
-        lengths = new MemberLengths(new MemberOrders(cluster, orderSender, sessions), context.classifier());
+        lengths = new MemberLengths(context.memberOrders(), context.classifier());
     }
 
     /**
@@ -53,7 +64,9 @@ public final class BlockRecovery implements AutoCloseable {
                 context,
                 OpenBlock.describe(cluster, request.blockId()),
                 request.recoveryStamp(),
-                isLossAccepted(request.blockId()),
+                isLossAccepted(request.blockId())
+                        ? OptionalLong.of(acceptedLengthsByBlockId.get(request.blockId()))
+                        : OptionalLong.empty(),
                 outcome -> {
                     recordOutcome(request.blockId(), outcome);
                     callback.accept(outcome);
@@ -75,14 +88,15 @@ public final class BlockRecovery implements AutoCloseable {
         return Collections.unmodifiableSortedMap(lossRisksByBlockId);
     }
 
-    /** Adds a block to {@link #getLossRisks}, until {@link #cancelRecovery}. */
-    public void recordLossRisk(long blockId, String reason) {
+    /** Adds an open block that another class decides to {@link #getLossRisks}, until {@link #cancelRecovery}. */
+    public void recordLossRisk(long blockId, String reason, long keptLength) {
         lossRisksByBlockId.put(blockId, reason);
+        knownPreviewsByBlockId.put(blockId, new LossPreview(OpenBlock.describe(cluster, blockId), keptLength));
     }
 
     /** Returns whether an operator has let the block close with the replicas that are left. */
     public boolean isLossAccepted(long blockId) {
-        return lossAcceptedBlockIds.contains(blockId);
+        return acceptedLengthsByBlockId.containsKey(blockId);
     }
 
     /** Returns the number of attempts that wait for a busy node before they send their first order. */
@@ -90,28 +104,71 @@ public final class BlockRecovery implements AutoCloseable {
         return context.permits().getWaitingCount();
     }
 
-    /** Lets each block of {@link #getLossRisks} close with the replicas that are left, and counts them. */
+    /**
+     * Passes what {@link #acceptLosses} would keep of each undecidable block to {@code callback}, in the order of their ids. That can
+     * happen within this call.
+     */
+    public void previewLosses(Consumer<List<LossPreview>> callback) {
+        List<MeasuredBlock> blocks = List.copyOf(undecidableBlocksById.values());
+        SortedMap<Long, LossPreview> previewsByBlockId = new TreeMap<>(knownPreviewsByBlockId);
+        int previewCount = previewsByBlockId.size() + blocks.size();
+        if (blocks.isEmpty()) {
+            callback.accept(List.copyOf(previewsByBlockId.values()));
+        }
+        for (MeasuredBlock measured : blocks) {
+            long blockId = measured.block().blockId();
+            PrefixSearch.findKeptPrefix(context.memberOrders(), measured, kept -> {
+                previewsByBlockId.put(blockId, new LossPreview(measured.block(), kept.length()));
+                if (undecidableBlocksById.containsKey(blockId)) {
+                    previewedLengthsByBlockId.put(blockId, kept.length());
+                }
+                if (previewsByBlockId.size() == previewCount) {
+                    callback.accept(List.copyOf(previewsByBlockId.values()));
+                }
+            });
+        }
+    }
+
+    /** Lets each block of {@link #getLossRisks} close with what is left, but not below its previewed length, and counts them. */
     public int acceptLosses() {
         int blockCount = lossRisksByBlockId.size();
-        lossAcceptedBlockIds.addAll(lossRisksByBlockId.keySet());
+        for (long blockId : lossRisksByBlockId.keySet()) {
+            acceptedLengthsByBlockId.put(blockId, previewedLengthsByBlockId.remove(blockId));
+        }
+        undecidableBlocksById.clear();
+        knownPreviewsByBlockId.clear();
         lossRisksByBlockId.clear();
         return blockCount;
     }
 
     /** Abandons the block's attempt, if there is one, and discards the state of its earlier ones. */
     public void cancelRecovery(long blockId) {
-        lossRisksByBlockId.remove(blockId);
-        lossAcceptedBlockIds.remove(blockId);
+        clearLossRisk(blockId);
+        previewedLengthsByBlockId.remove(blockId);
+        acceptedLengthsByBlockId.remove(blockId);
         cancelAttempt(blockId);
     }
 
     private void recordOutcome(long blockId, RecoveryOutcome outcome) {
-        attemptsByBlockId.remove(blockId);
+        RecoveryAttempt attempt = attemptsByBlockId.remove(blockId);
         switch (outcome) {
-            case RecoveryOutcome.Undecidable(String reason) -> recordLossRisk(blockId, reason);
-            case RecoveryOutcome.Failed _ -> lossRisksByBlockId.remove(blockId);
+            case RecoveryOutcome.Undecidable(String reason, MeasuredBlock measured) -> {
+                // An attempt that began before the operator's command does not revoke it.
+                if (attempt.isLossAccepted() || !isLossAccepted(blockId)) {
+                    acceptedLengthsByBlockId.remove(blockId);
+                    undecidableBlocksById.put(blockId, measured);
+                    lossRisksByBlockId.put(blockId, reason);
+                }
+            }
+            case RecoveryOutcome.Failed _ -> clearLossRisk(blockId);
             default -> cancelRecovery(blockId);
         }
+    }
+
+    private void clearLossRisk(long blockId) {
+        lossRisksByBlockId.remove(blockId);
+        undecidableBlocksById.remove(blockId);
+        knownPreviewsByBlockId.remove(blockId);
     }
 
     private void cancelAttempt(long blockId) {

@@ -5,8 +5,10 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ExtendOrder;
+import org.keelfs.core.order.proto.MeasurePrefixOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.QueryLengthOrder;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.version.FeatureVersion;
@@ -15,7 +17,7 @@ import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.replication.ClusterView;
 
 /**
- * Sends the orders that readers of an open block need, in the form that each node understands. Callbacks run as those of {@link
+ * Sends the orders that query or extend the replicas of an open block, in the form that each node understands. Callbacks run as those of {@link
  * OrderSender} do. Apply thread only.
  */
 public final class MemberOrders {
@@ -60,10 +62,21 @@ public final class MemberOrders {
         orders.sendOrder(targetIndex, Order.newBuilder().setExtend(extension), callback);
     }
 
-    boolean hasVersion4(int nodeIndex) {
+    /** A node of version 3 cannot salvage a corrupt replica, so the order fails for it. */
+    void measurePrefix(int nodeIndex, long blockId, Consumer<OrderResult> callback) {
+        if (hasVersion4(nodeIndex)) {
+            MeasurePrefixOrder.Builder order = MeasurePrefixOrder.newBuilder().setBlockId(blockId);
+            orders.sendOrder(nodeIndex, Order.newBuilder().setMeasurePrefix(order), callback);
+        } else {
+            runOnApplyThread(callback)
+                    .accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the node has feature version 3"));
+        }
+    }
+
+    private boolean hasVersion4(int nodeIndex) {
         NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
-        return cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.V4)
-                || (heartbeat != null && heartbeat.message().getSupportedVersion() >= FeatureVersion.V4);
+        return cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.OPEN_BLOCK_ORDERS)
+                || (heartbeat != null && heartbeat.message().getSupportedVersion() >= FeatureVersion.OPEN_BLOCK_ORDERS);
     }
 
     private NodeAddress getAddress(int nodeIndex) {

@@ -2,6 +2,7 @@ package org.keelfs.metadata.recovery;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.order.OrderProtocol;
@@ -30,7 +31,7 @@ final class RecoveryAttempt {
     private final RecoveryContext context;
     private final OpenBlock block;
     private final long recoveryStamp;
-    private final boolean lossAccepted;
+    private final OptionalLong acceptedLength;
     private final Consumer<RecoveryOutcome> callback;
     private final MemberFences fences;
     private State state = State.QUEUED;
@@ -39,16 +40,17 @@ final class RecoveryAttempt {
     /** The timer, or the finalizer. */
     private Cancellable pendingStep = () -> {};
 
+    /** {@code acceptedLength} is present if an operator has accepted the loss of the bytes after it. */
     RecoveryAttempt(
             RecoveryContext context,
             OpenBlock block,
             long recoveryStamp,
-            boolean lossAccepted,
+            OptionalLong acceptedLength,
             Consumer<RecoveryOutcome> callback) {
         this.context = context;
         this.block = block;
         this.recoveryStamp = recoveryStamp;
-        this.lossAccepted = lossAccepted;
+        this.acceptedLength = acceptedLength;
         this.callback = callback;
         fences = new MemberFences(context, block, recoveryStamp);
     }
@@ -67,6 +69,10 @@ final class RecoveryAttempt {
 
     void cancel() {
         enterState(State.ENDED);
+    }
+
+    boolean isLossAccepted() {
+        return acceptedLength.isPresent();
     }
 
     /** Runs after each result of a fence order, and on the timer. */
@@ -98,23 +104,39 @@ final class RecoveryAttempt {
                 fences.addOtherHolders();
             }
             if (!fences.trySendDueFences(this::advance)) {
-                applyDecision(decision, answers);
+                applyDecision(new MeasuredBlock(block, answers, decision));
             }
         }
     }
 
-    private void applyDecision(LengthDecision decision, List<MemberAnswer> answers) {
-        if (decision instanceof LengthDecision.Length decided) {
-            closeBlock(decided.length(), decided.holders(), answers);
-        } else if (decision instanceof LengthDecision.LossRisk(String reason) && !lossAccepted) {
-            finish(new RecoveryOutcome.Undecidable(reason));
-        } else {
-            long length = OpenBlockLength.getLongestLength(answers);
-            closeBlock(length, OpenBlockLength.selectHolders(answers, length), answers);
+    private void applyDecision(MeasuredBlock measured) {
+        enterState(State.FINALIZING);
+        switch (measured.decision()) {
+            case LengthDecision.Length decided ->
+                closeBlock(decided.length(), decided.holders(), /* salvagesPrefix= */ false, measured.answers());
+            case LengthDecision.LossRisk(String reason)
+            when acceptedLength.isEmpty() -> finish(new RecoveryOutcome.Undecidable(reason, measured));
+            default ->
+                PrefixSearch.findKeptPrefix(context.memberOrders(), measured, kept -> acceptLoss(measured, kept));
         }
     }
 
-    private void closeBlock(long length, List<Integer> holders, List<MemberAnswer> answers) {
+    private void acceptLoss(MeasuredBlock measured, PrefixSearch.KeptPrefix kept) {
+        if (state == State.ENDED) {
+            return;
+        }
+        if (!kept.complete()) {
+            finish(new RecoveryOutcome.Failed("a corrupt replica could not be examined"));
+        } else if (kept.length() < acceptedLength.orElseThrow()) {
+            String reason = "only " + kept.length() + " of the " + acceptedLength.orElseThrow()
+                    + " bytes that 'declare-lost --blocks' announced still verify";
+            finish(new RecoveryOutcome.Undecidable(reason, measured));
+        } else {
+            closeBlock(kept.length(), kept.holders(), kept.salvaged(), measured.answers());
+        }
+    }
+
+    private void closeBlock(long length, List<Integer> holders, boolean salvagesPrefix, List<MemberAnswer> answers) {
         if (length == 0) {
             finish(
                     block.savedLength() == 0
@@ -122,7 +144,6 @@ final class RecoveryAttempt {
                             : new RecoveryOutcome.Lost(block.savedLength()));
             return;
         }
-        enterState(State.FINALIZING);
         ReplicaFinalizer finalizer = new ReplicaFinalizer(
                 context,
                 block,
@@ -130,7 +151,7 @@ final class RecoveryAttempt {
                 answers,
                 this::finish);
         pendingStep = finalizer;
-        finalizer.start(holders);
+        finalizer.start(holders, salvagesPrefix);
     }
 
     private void finish(RecoveryOutcome outcome) {

@@ -12,6 +12,7 @@ import org.keelfs.metadata.replication.ClusterView;
 record RecoveryContext(
         ClusterView cluster,
         OrderSender orders,
+        MemberOrders memberOrders,
         BlockPlacement placement,
         AnswerClassifier classifier,
         FenceSender fences,

@@ -14,7 +14,7 @@ public sealed interface RecoveryOutcome {
     record Lost(long savedLength) implements RecoveryOutcome {}
 
     /** The block must stay open, because closing it could lose saved bytes. */
-    record Undecidable(String reason) implements RecoveryOutcome {}
+    record Undecidable(String reason, MeasuredBlock measured) implements RecoveryOutcome {}
 
     /** The block must stay open. A later attempt needs a new recovery stamp. */
     record Failed(String reason) implements RecoveryOutcome {}

@@ -52,15 +52,18 @@ final class ReplicaFinalizer implements Cancellable {
         this.callback = callback;
     }
 
-    /** Finalizes the fenced replicas of {@code sources}, which must not be empty. */
-    void start(List<Integer> sources) {
+    /** Finalizes the fenced replicas of {@code sources}, which must not be empty, or with {@code salvagesPrefix} replaces their corrupt ones. */
+    void start(List<Integer> sources, boolean salvagesPrefix) {
         if (!mayReachMinimumCount(sources)) {
             // A fenced replica still gives readers its length. One that is finalized under an uncommitted stamp does
             // not.
             fail("fewer than the required " + block.minReplicaCount() + " nodes can hold the recovered replica");
             return;
         }
-        FinalizeOrder order = FinalizeOrder.newBuilder().setReplica(version).build();
+        FinalizeOrder order = FinalizeOrder.newBuilder()
+                .setReplica(version)
+                .setSalvagesPrefix(salvagesPrefix)
+                .build();
         sendOrders(
                 Ints.toArray(sources),
                 (nodeIndex, onResult) ->

@@ -150,6 +150,11 @@ public final class RepairManager implements AutoCloseable {
                 + evidence.getPendingDeletions().getBlockCount();
     }
 
+    /** Returns the copies of this epoch that have only served the rack rule. */
+    public long getRackMoveCount() {
+        return queue.getRackMoveCount();
+    }
+
     public int getActiveCopyCount() {
         return queue.getCopies().getCopyCount();
     }

@@ -37,6 +37,7 @@ final class RepairQueue implements AutoCloseable {
     private final QueuedSlots queuedSlots;
     private boolean limitedByRacks;
     private boolean sliceScheduled;
+    private long rackMoveCount;
     private boolean closed;
 
     RepairQueue(
@@ -57,6 +58,10 @@ final class RepairQueue implements AutoCloseable {
         copies =
                 new CopyScheduler(cluster, evidence, placement, orders, editLog, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, this::handleCompletion);
+    }
+
+    long getRackMoveCount() {
+        return rackMoveCount;
     }
 
     CopyScheduler getCopies() {
@@ -195,6 +200,9 @@ final class RepairQueue implements AutoCloseable {
             return attempt;
         }
         // The next scan queues a postponed move again.
-        return limitedByRacks ? Attempt.IMPOSSIBLE : copies.startCopy(assessment, expectedNodes, RackChoice.NEW_ONLY);
+        Attempt move =
+                limitedByRacks ? Attempt.IMPOSSIBLE : copies.startCopy(assessment, expectedNodes, RackChoice.NEW_ONLY);
+        rackMoveCount += move == Attempt.STARTED ? 1 : 0;
+        return move;
     }
 }

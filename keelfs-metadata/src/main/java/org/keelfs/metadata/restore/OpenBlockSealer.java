@@ -184,7 +184,8 @@ final class OpenBlockSealer {
         }
         SealRule.Decision decision = rule.decideVersion(candidates, findUnseenReason(blockId, candidates));
         if (decision.lossRisk() != null && !recovery.isLossAccepted(blockId)) {
-            recovery.recordLossRisk(blockId, decision.lossRisk());
+            recovery.recordLossRisk(
+                    blockId, decision.lossRisk(), decision.holders().isEmpty() ? 0 : decision.length());
             return;
         }
         editAppender.accept(NamespaceEdit.newBuilder()

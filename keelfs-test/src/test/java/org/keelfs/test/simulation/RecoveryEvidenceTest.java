@@ -3,6 +3,9 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestInfo;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,10 +43,20 @@ class RecoveryEvidenceTest {
     private static final String GO_CLIENT = "go-hdfs-1";
     private static final String RUST_CLIENT = "hdfs_native_client-1";
 
-    private final ScriptedCluster cluster = new ScriptedCluster(1, 5, Map.of());
-    private final OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
-    private final long blockId = file.block().blockId();
-    private final long stamp = file.block().generation();
+    private static final String VERSION_3 = "version-3";
+
+    private ScriptedCluster cluster;
+    private OpenFile file;
+    private long blockId;
+    private long stamp;
+
+    @BeforeEach
+    void startCluster(TestInfo test) {
+        cluster = new ScriptedCluster(1, 5, test.getTags().contains(VERSION_3) ? Map.of("upgrade.initial-feature-version", "3") : Map.of());
+        file = cluster.createFile("/file", 3, 0, 1, 2);
+        blockId = file.block().blockId();
+        stamp = file.block().generation();
+    }
 
     @Test
     void keepsABlockWhoseOnlyReplicaFailsVerificationUntilItIsReinstated() throws IOException {
@@ -849,6 +862,7 @@ class RecoveryEvidenceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @Tag(VERSION_3)
     void servesNoReplicaOfAFailedAppendAfterAnAppendOfTheSameLength(boolean restartsServers) throws IOException {
         closeFailedAppendAsLost();
         if (restartsServers) {
@@ -880,6 +894,17 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void neverReopensTheBlockOfAnAppendThatWasDeclaredLost() throws IOException {
+        closeFailedAppendAsLost();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(5);
+
+        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false)).lastBlock()).isNull();
+        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).fileLength()).isEqualTo(700);
+    }
+
+    @Test
+    @Tag(VERSION_3)
     void servesNoBlockFromAFinalizedReplicaOfAFailedAppend() throws IOException {
         closeFailedAppendAsLost();
         long appendedBlockId = appendDifferentBytes(1000);

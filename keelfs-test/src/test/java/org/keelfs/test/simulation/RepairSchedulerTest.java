@@ -197,6 +197,11 @@ class RepairSchedulerTest {
         cluster.assertOrderCounts(1, 1);
         cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
         assertThat(cluster.countRacks(blockId)).isEqualTo(3);
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(1));
+        cluster.runSeconds(10);
+        assertThat(cluster.getStatus().getCopyOrderCount()).isEqualTo(2);
+        assertThat(cluster.getStatus().getRackMoveCount()).isEqualTo(1);
     }
 
     @Test

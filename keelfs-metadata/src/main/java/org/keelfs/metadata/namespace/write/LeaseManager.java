@@ -256,8 +256,12 @@ public final class LeaseManager {
                 edits.appendServerEdit(NamespaceEdit.newBuilder().setClose(close));
                 return;
             }
-            case RecoveryOutcome.Undecidable _, RecoveryOutcome.Failed _ -> {
-                LOG.warn("The recovery of block {} failed, and will be repeated: {}", request.blockId(), outcome);
+            case RecoveryOutcome.Undecidable(String reason, _) -> {
+                LOG.warn("Block {} stays open, because closing it could lose saved bytes: {}", request.blockId(), reason);
+                return;
+            }
+            case RecoveryOutcome.Failed(String reason) -> {
+                LOG.warn("The recovery of block {} failed, and will be repeated: {}", request.blockId(), reason);
                 return;
             }
         }
