@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -49,6 +50,11 @@ record SimulatedBackup(BackupManifest manifest, List<List<Batch>> logFiles) {
 
     /** Follows the runbook until the journal nodes and the metadata servers have been started on the restored log. */
     void restoreJournal(SimulatedCluster cluster) {
+        restoreJournal(cluster, RestoreRecords.createRecords("simulated backup"));
+    }
+
+    /** Like {@link #restoreJournal(SimulatedCluster)}, with {@code finalRecords} at the end of the restored log. */
+    void restoreJournal(SimulatedCluster cluster, List<ByteString> finalRecords) {
         long epoch = FIRST_RESTORE_EPOCH + cluster.simulation.nowNanos() / 1_000_000;
         for (SimulatedNode machine : cluster.serverMachines) {
             machine.crash();
@@ -64,7 +70,7 @@ record SimulatedBackup(BackupManifest manifest, List<List<Batch>> logFiles) {
                         .restore(
                                 cluster.journalMachines.indexOf(machine),
                                 SimulatedCluster.DATA_DIRECTORY,
-                                RestoreRecords.createRecords("simulated backup"));
+                                finalRecords);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

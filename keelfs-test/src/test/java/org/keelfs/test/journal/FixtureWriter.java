@@ -45,7 +45,7 @@ public final class FixtureWriter {
             new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
             new SharedDirectory(cluster.fileSystem, LOGGED_SHARED_PATH).write();
             cluster.runSuccessfully("admin", "balancer", "stop");
-            replaceAppendedBlock(cluster, directory.resolve("earlier-backup").toString());
+            restoreAppendedFile(cluster, directory.resolve("earlier-backup").toString());
             cluster.runSuccessfully(
                     "backup", "create", directory.resolve(BACKUP_NAME).toString());
             nodes.stop();
@@ -61,8 +61,8 @@ public final class FixtureWriter {
         Runtime.getRuntime().halt(0);
     }
 
-    /** Logs a restore, its override, and the replacement of the block of {@link #REPLACED_FILE}. */
-    private static void replaceAppendedBlock(JournalCluster cluster, String backup) throws IOException {
+    /** Logs a restore and its override, which seals the appended block of {@link #REPLACED_FILE}. Earlier releases replaced it. */
+    private static void restoreAppendedFile(JournalCluster cluster, String backup) throws IOException {
         assertThat(cluster.writeFiles(1)).isEqualTo(REPLACED_FILE);
         cluster.runSuccessfully("backup", "create", backup);
         try (var output = cluster.fileSystem.append(REPLACED_FILE)) {
