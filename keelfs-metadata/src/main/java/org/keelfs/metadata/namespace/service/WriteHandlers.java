@@ -24,8 +24,7 @@ import org.keelfs.metadata.namespace.write.FsyncCalls;
 import org.keelfs.metadata.namespace.write.LeaseManager;
 import org.keelfs.metadata.namespace.write.OpenFileCalls;
 import org.keelfs.metadata.namespace.write.PipelineCalls;
-import org.keelfs.metadata.namespace.write.PrefixCopies;
-import org.keelfs.metadata.namespace.write.PrefixCopyCalls;
+import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.write.TruncateCalls;
 
 /** Wires the calls that change the contents of files, and the upkeep of their leases. */
@@ -33,14 +32,13 @@ final class WriteHandlers {
     private final EditLog editLog;
     private final LeaseManager leaseManager;
     private final CompleteCalls completions;
-    private final PrefixCopies prefixCopies;
+    private final PrefixCopyCalls prefixCopyCalls;
 
     WriteHandlers(CallHandlers handlers, CallSupport support, EditLog editLog, EventLoop loop, Clock clock) {
         this.editLog = editLog;
         leaseManager = new LeaseManager(support, clock);
         completions = new CompleteCalls(support, leaseManager, loop, clock);
-        prefixCopies = new PrefixCopies(support);
-        PrefixCopyCalls prefixCopyCalls = new PrefixCopyCalls(support, prefixCopies);
+        prefixCopyCalls = new PrefixCopyCalls(support);
         OpenFileCalls openFiles = new OpenFileCalls(support, leaseManager, prefixCopyCalls);
         PipelineCalls pipelines = new PipelineCalls(support, leaseManager, completions);
         handlers.addChange(
@@ -97,7 +95,7 @@ final class WriteHandlers {
             leaseManager.restartPipelineTimeouts();
         } else {
             leaseManager.checkLeases();
-            prefixCopies.releaseUnusedBlocks();
+            prefixCopyCalls.releaseUnusedBlocks();
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.write;
 
+import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package org.keelfs.metadata.namespace.write;
+package org.keelfs.metadata.namespace.prefixcopy;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -19,7 +19,7 @@ import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
  * Copies the start of a block to a reserved block on the same nodes. Saved bytes never change (I6), so the prefix is the
  * same under every later generation stamp. A reserved block that no edit adopts is released.
  */
-public final class PrefixCopies {
+final class PrefixCopies {
     /** A finished attempt. {@code holders} have the reserved block, and may be none. {@code interruptedCount} orders were lost. */
     record Copy(long reservedBlockId, int[] holders, int interruptedCount) {
         /** Returns the edit by which this copy replaces the closed block {@code blockId}. */
@@ -37,7 +37,7 @@ public final class PrefixCopies {
     private final EditWriter edits;
     private final LongSet runningBlockIds = new LongOpenHashSet();
 
-    public PrefixCopies(CallSupport support) {
+    PrefixCopies(CallSupport support) {
         this.blocks = support.state().getFileBlocks();
         this.cluster = support.cluster();
         this.edits = support.edits();
@@ -64,8 +64,7 @@ public final class PrefixCopies {
         });
     }
 
-    /** Deletes the reserved blocks of copies that failed, were not needed, or were started by an earlier server. */
-    public void releaseUnusedBlocks() {
+    void releaseUnusedBlocks() {
         for (long blockId : blocks.getReservedBlocks()) {
             if (!runningBlockIds.contains(blockId)) {
                 releaseBlock(blockId);
@@ -73,7 +72,7 @@ public final class PrefixCopies {
         }
     }
 
-    void releaseBlock(long reservedBlockId) {
+    private void releaseBlock(long reservedBlockId) {
         edits.appendServerEdit(NamespaceEdit.newBuilder()
                 .setReleaseBlock(ReleaseBlockEdit.newBuilder().setBlockId(reservedBlockId)));
     }

@@ -1,4 +1,4 @@
-package org.keelfs.metadata.namespace.write;
+package org.keelfs.metadata.namespace.prefixcopy;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
@@ -15,7 +15,7 @@ import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.XAttrCalls;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.keelfs.metadata.namespace.write.AwaitedCopies.Prefix;
+import org.keelfs.metadata.namespace.prefixcopy.AwaitedCopies.Prefix;
 
 /**
  * What feature version 3 does instead of sealing a block: it holds the call while the holders copy the block's prefix to a
@@ -28,17 +28,19 @@ public final class PrefixCopyCalls {
     private final InodeTable inodes;
     private final FileBlocks blocks;
     private final EditWriter edits;
-    private final AwaitedCopies copies;
+    private final PrefixCopies copies;
+    private final AwaitedCopies awaitedCopies;
     private final TruncateMarkers markers;
 
     /** For the truncate that is being resumed, the file for which it was held. */
     private final Map<Call, FileVersion> heldVersionsByCall = new HashMap<>();
 
-    public PrefixCopyCalls(CallSupport support, PrefixCopies copies) {
+    public PrefixCopyCalls(CallSupport support) {
         this.inodes = support.state().getInodes();
         this.blocks = support.state().getFileBlocks();
         this.edits = support.edits();
-        this.copies = new AwaitedCopies(support, copies);
+        this.copies = new PrefixCopies(support);
+        this.awaitedCopies = new AwaitedCopies(support, copies);
         this.markers = new TruncateMarkers(support.state());
     }
 
@@ -63,7 +65,7 @@ public final class PrefixCopyCalls {
         if (needsMarker) {
             XAttrCalls.checkCapacity(inodes, file);
         }
-        PrefixCopies.Copy copy = copies.awaitCopy(file, prefix, "truncate " + path, () -> resumeCall(call, version));
+        PrefixCopies.Copy copy = awaitedCopies.awaitCopy(file, prefix, "truncate " + path, () -> resumeCall(call, version));
         if (copy == null) {
             return false;
         }
@@ -80,13 +82,18 @@ public final class PrefixCopyCalls {
      */
     public int @Nullable [] renumberLastBlock(Call call, int file, String path) throws ClientException {
         long blockId = blocks.getLastBlock(file);
-        PrefixCopies.Copy copy = copies.awaitCopy(
+        PrefixCopies.Copy copy = awaitedCopies.awaitCopy(
                 file, new Prefix(blockId, blocks.getLength(blockId)), "append to " + path, call::resumeUnlessAbandoned);
         if (copy == null) {
             return null;
         }
         edits.appendServerEdit(copy.createReplaceEdit(blockId));
         return copy.holders();
+    }
+
+    /** Deletes the reserved blocks of copies that failed, were not needed, or were started by an earlier server. */
+    public void releaseUnusedBlocks() {
+        copies.releaseUnusedBlocks();
     }
 
     private FileVersion getFileVersion(int file) {

@@ -1,4 +1,4 @@
-package org.keelfs.metadata.namespace.write;
+package org.keelfs.metadata.namespace.prefixcopy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 
 /** Holds calls while the holders of a closed block copy its prefix to a reserved block. The file stays unchanged and unlocked. */
-public final class AwaitedCopies {
+final class AwaitedCopies {
     /** The first {@code length} bytes of a block, which are the same under every generation stamp. */
     record Prefix(long blockId, long length) {}
 
@@ -32,7 +32,7 @@ public final class AwaitedCopies {
     private final PrefixCopies copies;
     private final Map<Prefix, SharedCopy> copiesByPrefix = new HashMap<>();
 
-    public AwaitedCopies(CallSupport support, PrefixCopies copies) {
+    AwaitedCopies(CallSupport support, PrefixCopies copies) {
         this.blocks = support.state().getFileBlocks();
         this.cluster = support.cluster();
         this.locator = support.locator();
