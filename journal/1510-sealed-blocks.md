@@ -19,7 +19,7 @@ A truncate is one record that shortens and seals the block that it cuts. An appe
 | The marker | One above the greater of the file's last marker and the last stamp | The id of the last removed block: a cut inside the last block removes none. |
 | Read tokens | Only a sealed block gets a token with a length, signed with the existing HMAC: 44 bytes instead of 16. | A length in every token: one AES block has no room, and every open would pay. |
 
-**Costs.** A longer replica takes 28 bytes in the map, its report group is sent in full, and the replication scan assesses its block. After a restore, all old blocks have the longer
+**Costs.** A longer replica takes 28 bytes in the map, and its group of 256 in a full report is sent again with every field. With 1% of the blocks truncated, that is nine groups in ten. After a restore, all old blocks have the longer
 token. None of these was measured. Damage in the cut bytes marks a replica corrupt. Each truncate that is followed by an append adds a block, and the file's MD5 checksum then differs from that of a copy.
 
 ## Evidence
@@ -28,7 +28,8 @@ token. None of these was measured. Damage in the cut bytes marks a replica corru
   Java and Go then appended, Go also with an unused append first, and all three read the result.
 - 300 simulator seeds passed, with 2,068 truncates. The workload now cuts any block and block boundaries; before, it cut only the first block.
 
-**Wrong guess.** I expected readers to need no change, because the marker existed. But three of the server's own checks relied on "every truncate removes the last block". They now compare the marker.
+**Wrong guesses.** The first version left a truncated block's slot irregular. By the deleter's constants, a million of them would have delayed every deletion by 25 s, and the balancer skips such slots.
+They are regular now. I also expected readers to need no change, because the marker existed. But three of the server's own checks relied on "every truncate removes the last block". They now compare the marker.
 
 **Not tested.** An append by the real Rust client: deltalake has no append, and hdfs-native's own package was not available. Its source (0.12.4, and the main branch) calls `addBlock` without a previous
 block when the reply has none, as for a full last block, and the simulator's Rust writer does the same.

@@ -13,9 +13,9 @@ import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.XAttrCalls;
+import org.keelfs.metadata.namespace.prefixcopy.AwaitedCopies.Prefix;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.keelfs.metadata.namespace.prefixcopy.AwaitedCopies.Prefix;
 
 /**
  * What feature version 3 does instead of sealing a block: it holds the call while the holders copy the block's prefix to a
@@ -65,7 +65,8 @@ public final class PrefixCopyCalls {
         if (needsMarker) {
             XAttrCalls.checkCapacity(inodes, file);
         }
-        PrefixCopies.Copy copy = awaitedCopies.awaitCopy(file, prefix, "truncate " + path, () -> resumeCall(call, version));
+        PrefixCopies.Copy copy =
+                awaitedCopies.awaitCopy(file, prefix, "truncate " + path, () -> resumeCall(call, version));
         if (copy == null) {
             return false;
         }

@@ -18,13 +18,13 @@ import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.write.CompleteCalls;
 import org.keelfs.metadata.namespace.write.FsyncCalls;
 import org.keelfs.metadata.namespace.write.LeaseManager;
 import org.keelfs.metadata.namespace.write.OpenFileCalls;
 import org.keelfs.metadata.namespace.write.PipelineCalls;
-import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.write.TruncateCalls;
 
 /** Wires the calls that change the contents of files, and the upkeep of their leases. */

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import com.google.protobuf.ByteString;
@@ -36,6 +35,7 @@ import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.NewPaths;
 import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.proto.AppendEdit;
 import org.keelfs.metadata.namespace.proto.CreateEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;

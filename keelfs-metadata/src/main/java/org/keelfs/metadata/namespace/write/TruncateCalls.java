@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.XAttrCalls;
+import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
