@@ -233,6 +233,62 @@ class DuplicateIdentityTest {
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
     }
 
+    /** Only metadata-1 has reached the copy, which keeps that watermark while metadata-1 loses it and rebuilds another. */
+    @Test
+    void originalElectsNoServerWhoseLostWatermarkVerifiedTheCopy() throws IOException {
+        cluster.runPastTimeouts();
+        nodes.get(1).pause();
+        List<SimulatedNode> others = List.of(nodes.get(0), nodes.get(2), servers.get(0));
+        network.partition(List.of(copy, servers.get(1)), others);
+        startCopyAtTheSameAddress();
+        servers.get(1).losePower();
+        servers.get(1).getDisk().erase();
+        network.resetConnections(servers.get(1));
+        network.heal();
+        network.isolate(copy);
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        network.heal();
+        List.of(nodes.get(2), servers.get(1)).forEach(network::isolate);
+        long recordId = cluster.writeRecords(1);
+        List.of(copy, nodes.get(0), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
+
+        resumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+        cluster.startJournalNode(0);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
+    }
+
+    /** The restarted original has only metadata-1's watermark when its copy takes over, and elects that server. */
+    @Test
+    void originalThatKeepsAnEarlierWatermarkCommitsNothingForADeposedServer() throws IOException {
+        cluster.runPastTimeouts();
+        nodes.get(1).crash();
+        network.partition(List.of(nodes.get(0)), List.of(nodes.get(1), nodes.get(2), copy, servers.get(1)));
+        network.partition(List.of(nodes.get(1)), List.of(servers.get(0)));
+        cluster.startJournalNode(1);
+        cluster.runPastTimeouts();
+        nodes.get(1).pause();
+        startCopyAtTheSameAddress();
+        ModelServer deposed = cluster.getServer(0);
+        network.isolate(servers.get(0));
+        simulation.runFor(Duration.ofMillis(10));
+        servers.get(0).pause();
+        cluster.writeRecords(1);
+
+        List.of(copy, nodes.get(2), servers.get(1)).forEach(SimulatedNode::losePower);
+        simulation.getNodes().forEach(network::resetConnections);
+        network.addHostAlias("journal-1", nodes.get(1));
+        network.heal();
+        simulation.getNodes().forEach(SimulatedNode::resume);
+        assertThat(deposed.isActive()).isTrue();
+        CompletableFuture<Long> write = cluster.startWrite(deposed);
+        cluster.runPastTimeouts();
+
+        assertThat(write).isNotDone();
+    }
+
     /** metadata-1 is down while the original starts and is admitted, so its watermark cannot list that process. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -49,7 +49,7 @@ final class WatermarkRebuilder {
     void onReport(boolean isActive) {
         if (!watermark.isComplete()) {
             boolean trustsEveryNode = isActive || isEveryNodeReachable();
-            watermark.completeFrom(links, link -> trustsEveryNode || relaysEcho(link));
+            watermark.completeFrom(links, link -> trustsEveryNode || relaysEcho(link), processId);
         }
     }
 

@@ -158,8 +158,10 @@ final class WatermarkStore {
      * position has passed that bound. Until then one node alone may hold it, and no election without that node would reach it.
      *
      * @param isTrusted whether a node's admission counts; see {@link WatermarkRebuilder}
+     * @param unusedProcessId is recorded for each node that this server has not reached. The lost file may have verified a
+     *     copy of it, and an admitted node that is told of an unknown process must be verified again.
      */
-    void completeFrom(NodeLinks links, Predicate<NodeLink> isTrusted) {
+    void completeFrom(NodeLinks links, Predicate<NodeLink> isTrusted, long unusedProcessId) {
         if (upperBound == null
                 && links.count(link -> link.isVoting() && link.getReport().getAdmitted() && isTrusted.test(link))
                         >= links.getMajority()) {
@@ -171,6 +173,9 @@ final class WatermarkStore {
         if (upperBound != null
                 && !Positions.isBefore(
                         findHighestPosition(links, NodeReport::getCommitted), upperBound.getPosition())) {
+            recordProcesses(current.getNodeProcessIdsList().stream()
+                    .map(processId -> processId == 0 ? unusedProcessId : processId)
+                    .toList());
             update(createRaised(upperBound.getEpoch(), upperBound.getPosition())
                     .setComplete(true)
                     .build());

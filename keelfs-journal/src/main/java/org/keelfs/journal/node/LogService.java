@@ -137,7 +137,7 @@ final class LogService {
         featureVersion.raiseTo(heartbeat.getFeatureVersion());
         replica.verifyDisk(heartbeat);
         if (successorDetector.checkWatermark(
-                heartbeat.getWatermark(), replica.isAdmitted() || watermarks.isComplete())) {
+                heartbeat.getWatermark(), replica.isAdmitted() || watermarks.hasAnyWatermark())) {
             renewProcess();
         }
         if (session.isClosed()) {

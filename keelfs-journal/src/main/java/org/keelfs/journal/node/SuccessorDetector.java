@@ -23,7 +23,7 @@ final class SuccessorDetector {
     /**
      * Records the processes in {@code watermark}, and returns whether this node must be verified again.
      *
-     * @param verified whether this process is admitted, or has every server's watermark
+     * @param verified whether this process is admitted, or has some server's watermark, which an unknown process can have outdated
      */
     boolean checkWatermark(Watermark watermark, boolean verified) {
         earlierProcessIds.add(replica.getProcessId());

@@ -18,6 +18,7 @@ final class WatermarkCollector {
     private static final Logger LOG = LoggerFactory.getLogger(WatermarkCollector.class);
 
     private final LogReplica replica;
+    private final int serverCount;
     private final BitSet awaitedServers = new BitSet();
     private final Watermark.Builder highestWatermark = Watermark.newBuilder();
     private Position watermarkPosition = Positions.ORIGIN;
@@ -27,6 +28,7 @@ final class WatermarkCollector {
 
     WatermarkCollector(LogReplica replica, int serverCount) {
         this.replica = replica;
+        this.serverCount = serverCount;
         awaitedServers.set(0, serverCount);
     }
 
@@ -61,8 +63,9 @@ final class WatermarkCollector {
         }
     }
 
-    boolean isComplete() {
-        return awaitedServers.isEmpty();
+    /** Returns whether any server's watermark counts towards this process's verification. */
+    boolean hasAnyWatermark() {
+        return awaitedServers.cardinality() < serverCount;
     }
 
     /** A waiver says nothing about a watermark that is lost later, so a server without one needs a new waiver from now on. */
