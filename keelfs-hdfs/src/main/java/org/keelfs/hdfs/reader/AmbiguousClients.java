@@ -34,7 +34,6 @@ final class AmbiguousClients {
     private static boolean isJavaRequest(ClientRequest<?> request) {
         return switch (request) {
             case GetBlockLocations locations -> locations.offset() != 0 || locations.length() != Long.MAX_VALUE;
-            case ClientRequest.GetFileInfo status -> status.needTokens();
             case ClientRequest.RenewLease renewal -> isJavaWriter(renewal.clientName());
             case ClientRequest.Create create -> isJavaWriter(create.clientName());
             case ClientRequest.Append append -> isJavaWriter(append.clientName());
