@@ -210,7 +210,10 @@ public final class MetadataMonitor implements NodeMonitor {
                         repair.getOperatorRequired())
                 .addCounter("copy_orders", "Copy orders since this server became active.", (double)
                         status.getCopyOrderCount())
-                .addCounter("rack_moves", "Copy orders that moved a replica to another rack, and repaired nothing.", (double) status.getRackMoveCount())
+                .addCounter(
+                        "rack_moves",
+                        "Copy orders that moved a replica to another rack, and repaired nothing.",
+                        (double) status.getRackMoveCount())
                 .addCounter("delete_orders", "Delete orders since this server became active.", (double)
                         status.getDeleteOrderCount());
     }

@@ -135,7 +135,8 @@ public final class StatusText {
         if (status.getRackMoveCount() > 0) {
             rows.add(List.of(
                     "Rack moves",
-                    Text.formatCount(status.getRackMoveCount()) + " of the copies are not repair: each moves a replica to another rack"));
+                    Text.formatCount(status.getRackMoveCount())
+                            + " of the copies are not repair: each moves a replica to another rack"));
         }
         return rows;
     }

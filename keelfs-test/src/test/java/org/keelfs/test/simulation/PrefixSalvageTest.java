@@ -71,7 +71,8 @@ class PrefixSalvageTest {
     void prefersTheLongerPrefixOfACorruptReplicaToAnIntactOldDisk() throws IOException {
         writeOpenFile(2);
         SimulatedNode oldMember = file.members().getFirst();
-        cluster.getStore(oldMember).deleteReplica(file.block().blockId(), file.block().generation());
+        cluster.getStore(oldMember)
+                .deleteReplica(file.block().blockId(), file.block().generation());
         cluster.writeReplica(oldMember, file.block(), 1000).sync();
         oldMember.crash();
         cluster.nodes.startStoppedNodes();

@@ -3,9 +3,6 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.TestInfo;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,7 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +52,8 @@ class RecoveryEvidenceTest {
 
     @BeforeEach
     void startCluster(TestInfo test) {
-        cluster = new ScriptedCluster(1, 5, test.getTags().contains(VERSION_3) ? Map.of("upgrade.initial-feature-version", "3") : Map.of());
+        cluster = new ScriptedCluster(
+                1, 5, test.getTags().contains(VERSION_3) ? Map.of("upgrade.initial-feature-version", "3") : Map.of());
         file = cluster.createFile("/file", 3, 0, 1, 2);
         blockId = file.block().blockId();
         stamp = file.block().generation();
@@ -899,8 +900,12 @@ class RecoveryEvidenceTest {
         cluster.nodes.startStoppedNodes();
         cluster.runSeconds(5);
 
-        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false)).lastBlock()).isNull();
-        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).fileLength()).isEqualTo(700);
+        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false))
+                        .lastBlock())
+                .isNull();
+        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
+                        .fileLength())
+                .isEqualTo(700);
     }
 
     @Test

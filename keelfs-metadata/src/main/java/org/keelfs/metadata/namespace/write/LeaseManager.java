@@ -256,8 +256,11 @@ public final class LeaseManager {
                 edits.appendServerEdit(NamespaceEdit.newBuilder().setClose(close));
                 return;
             }
-            case RecoveryOutcome.Undecidable(String reason, _) -> {
-                LOG.warn("Block {} stays open, because closing it could lose saved bytes: {}", request.blockId(), reason);
+            case RecoveryOutcome.Undecidable undecidable -> {
+                LOG.warn(
+                        "Block {} stays open, because closing it could lose saved bytes: {}",
+                        request.blockId(),
+                        undecidable.reason());
                 return;
             }
             case RecoveryOutcome.Failed(String reason) -> {
