@@ -42,3 +42,10 @@ first read of each. It now has its rejections rechecked when it lists its trash.
 
 `RestoreScenario` (`keelfs-simulate --restores`) takes and restores real backups in random order, between appends, truncates, deletes, trims and node
 failures. `RestoreClosedFilesTest`, `RestoreOpenFilesTest` and `DiscardHistoryTest` replace `RestoreTrashTest` and `RestoreAppendedTest`, which only imitated a restore.
+
+Tests failed when the pinned stamp, the kept newer replicas, the dropped fences, the recheck, the safe mode or the verdict on superseded replicas was taken out.
+The reproductions of a second restore pass unchanged; their calls of the removed commands only print an error. On real processes, four restores of three
+backups on two branches returned the right bytes to Hadoop's client, and one of them to rclone.
+
+Not tested: a large trash or many open files on real processes, Rust's client, and a restore that an earlier release's own program began. The restore scenario
+stops one storage node at a time, and injects no disk or network fault.

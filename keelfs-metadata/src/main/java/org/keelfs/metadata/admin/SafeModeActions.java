@@ -37,9 +37,14 @@ public record SafeModeActions(
         } else {
             runAction(operator, request);
         }
-        reply.succeed(ActionResult.newBuilder()
-                .setSummary(safeMode.isOn() ? "Safe mode is ON" : "Safe mode is OFF")
-                .build());
+        reply.succeed(RepairOperations.createResult(describeResult(request.getAction())));
+    }
+
+    private String describeResult(SafeModeRequest.Action action) {
+        if (action == SafeModeRequest.Action.OVERRIDE_ROLLBACK) {
+            return "Accepted. Safe mode stays on until the replicas are restored; 'keelfs admin safemode wait' follows that";
+        }
+        return safeMode.isOn() ? "Safe mode is ON" : "Safe mode is OFF";
     }
 
     /** A delayed attempt must not end a safe mode that began after the call was answered, or begin one again. */
