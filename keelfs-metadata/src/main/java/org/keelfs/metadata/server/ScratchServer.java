@@ -28,7 +28,11 @@ import org.keelfs.metadata.editlog.EditRecords;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.namespace.NamespaceSettings;
-import org.keelfs.metadata.namespace.location.LiveStorageCluster;
+import org.keelfs.metadata.namespace.cluster.LiveNodeQueries;
+import org.keelfs.metadata.namespace.cluster.LiveOpenBlockOperations;
+import org.keelfs.metadata.namespace.cluster.LivePipelinePlacement;
+import org.keelfs.metadata.namespace.cluster.LiveReplicaQueries;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.location.OpenBlockLocator;
 import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.order.OrderSender;
@@ -127,20 +131,25 @@ public final class ScratchServer implements AutoCloseable {
                 state.safeMode(),
                 state.namespace().getLeases());
         recovery = new BlockRecovery(view, orders, placement, /* syncOnFlush= */ true);
-        LiveStorageCluster cluster = new LiveStorageCluster(
-                state.roster(),
-                liveness,
-                accounting,
-                state.safeMode(),
-                state.locations(),
-                placement,
-                health,
-                recovery,
-                _ -> IntList.of(),
-                _ -> false,
-                (_, _) -> false,
-                new PrefixCopier(orders),
-                new ReplicaVerifier(orders));
+        StorageCluster cluster = new StorageCluster(
+                new LiveNodeQueries(state.roster(), liveness, accounting, health),
+                new LiveReplicaQueries(
+                        accounting,
+                        state.safeMode(),
+                        state.locations(),
+                        _ -> IntList.of(),
+                        _ -> false,
+                        new ReplicaVerifier(orders)),
+                new LivePipelinePlacement(placement, health),
+                new LiveOpenBlockOperations(
+                        state.roster(),
+                        liveness,
+                        accounting,
+                        state.locations(),
+                        placement,
+                        recovery,
+                        (_, _) -> false,
+                        new PrefixCopier(orders)));
         ClusterSecret secret = new ClusterSecret(
                 runtime.createRandom().longs(2).boxed().toList().toString());
         BlockTokens tokens = new BlockTokens(secret, runtime.getClock(), configuration);

@@ -15,14 +15,17 @@ import java.util.stream.IntStream;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.block.ClassifiedReplica;
-import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.cluster.NodeQueries;
+import org.keelfs.metadata.namespace.cluster.OpenBlockOperations;
+import org.keelfs.metadata.namespace.cluster.PipelinePlacement;
+import org.keelfs.metadata.namespace.cluster.ReplicaQueries;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
 /** Six storage nodes whose reports and answers the test supplies. */
-final class FakeStorageCluster implements StorageCluster {
+final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelinePlacement, OpenBlockOperations {
     static final int NODE_COUNT = 6;
 
     record Recovery(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {}

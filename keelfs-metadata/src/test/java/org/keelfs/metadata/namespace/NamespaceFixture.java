@@ -30,6 +30,7 @@ import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.table.UndoLog;
@@ -74,7 +75,7 @@ abstract class NamespaceFixture {
         service = new NamespaceService(
                 configuration,
                 image.namespace(),
-                cluster,
+                new StorageCluster(cluster, cluster, cluster, cluster),
                 tokens,
                 new MemoryLog(),
                 runtime.getEventLoop("apply"),

@@ -160,8 +160,8 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A stream does not wait for an unreported block",
                     "metadata.namespace.location.ReportProgress",
-                    "unaccountedVolume || isRecentShortage(block) || cluster.hasAwaitedNode(block.blockId())",
-                    "false"),
+                    "boolean mayBeUnreported(BlockVersion block) {",
+                    "boolean mayBeUnreported(BlockVersion block) { if (true) { return false; }"),
             new PlantedBug(
                     "A reader trusts no single member of an append",
                     "metadata.recovery.AnswerClassifier",

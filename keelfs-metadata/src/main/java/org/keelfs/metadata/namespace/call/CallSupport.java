@@ -4,8 +4,8 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.location.BlockLocator;
-import org.keelfs.metadata.namespace.location.StorageCluster;
 
 /** What the handlers of all calls share. */
 public record CallSupport(

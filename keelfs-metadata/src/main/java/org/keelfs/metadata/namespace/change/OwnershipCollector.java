@@ -69,7 +69,7 @@ public final class OwnershipCollector implements AutoCloseable {
 
     private void sweepSlice() {
         List<Integer> ids = ownerships.findUnmarkedIds(SLICE_ROW_COUNT);
-        if (ids.isEmpty() || support.cluster().findSafeModeReason() != null) {
+        if (ids.isEmpty() || support.cluster().replicas().findSafeModeReason() != null) {
             nextTask = loop.schedule(PASS_INTERVAL, this::startPass);
             return;
         }

@@ -27,6 +27,7 @@ import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.TruncateMarkers;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.proto.ServiceState;
 
@@ -65,7 +66,7 @@ public final class BlockLocator {
         for (int index = inodes.getBlockCount(file); index > 0 && blockId != 0; index--) {
             blockEndOffset += blocks.getLength(blockId);
             if (blockEndOffset > offset) {
-                if (!blocks.isOpen(blockId) && cluster.getCurrentNodes(blockId).length == 0) {
+                if (!blocks.isOpen(blockId) && cluster.replicas().getCurrentNodes(blockId).length == 0) {
                     return blocks.getVersion(blockId);
                 }
                 if (blockEndOffset >= endOffset) {
@@ -83,10 +84,10 @@ public final class BlockLocator {
         for (int index = 0; index < locatedBlocks.size(); index++) {
             LocatedBlock block = locatedBlocks.get(index);
             String firstHost = block.nodes().getFirst().host();
-            for (int node : cluster.getCurrentNodes(block.block().blockId())) {
-                if (!cluster.getLocation(node).host().equals(firstHost)) {
+            for (int node : cluster.replicas().getCurrentNodes(block.block().blockId())) {
+                if (!cluster.nodes().getLocation(node).host().equals(firstHost)) {
                     indexesByHost
-                            .computeIfAbsent(cluster.getIpAddress(node), _ -> new IntArrayList())
+                            .computeIfAbsent(cluster.nodes().getIpAddress(node), _ -> new IntArrayList())
                             .add(index);
                 }
             }
@@ -103,7 +104,7 @@ public final class BlockLocator {
     public LocatedBlock locateForWriting(Lease lease, BlockVersion block, long offset, int[] pipeline) {
         int minReplicaCount = lease.getMinReplicaCount();
         List<NodeLocation> members =
-                Arrays.stream(pipeline).mapToObj(cluster::getLocation).toList();
+                Arrays.stream(pipeline).mapToObj(cluster.nodes()::getLocation).toList();
 
         // A writer that could choose the target of a transfer could read the block. A replacement is the last member.
         String lastAddress = members.isEmpty()
@@ -118,14 +119,17 @@ public final class BlockLocator {
     /** Returns the indexes of the named nodes, each at its last position. Unknown names are ignored. */
     public int[] findNodes(List<String> names) {
         IntLinkedOpenHashSet nodes = new IntLinkedOpenHashSet(names.size());
-        names.stream().mapToInt(cluster::findNode).filter(node -> node >= 0).forEach(nodes::addAndMoveToLast);
+        names.stream()
+                .mapToInt(cluster.nodes()::findNode)
+                .filter(node -> node >= 0)
+                .forEach(nodes::addAndMoveToLast);
         return nodes.toIntArray();
     }
 
     /** Returns the holders of a closed block, silent ones last, and fails if there are too few to change it. */
     public int[] getHoldersForChange(long blockId, int minReplicaCount) throws ClientException {
-        IntList deletingNodes = cluster.getDeletingNodes(blockId);
-        int[] nodes = Arrays.stream(cluster.getCurrentNodes(blockId))
+        IntList deletingNodes = cluster.replicas().getDeletingNodes(blockId);
+        int[] nodes = Arrays.stream(cluster.replicas().getCurrentNodes(blockId))
                 .filter(node -> !deletingNodes.contains(node))
                 .toArray();
         if (nodes.length >= minReplicaCount) {
@@ -136,7 +140,7 @@ public final class BlockLocator {
         if (reports.mayBeUnreported(blocks.getVersion(blockId))) {
             throw createUnreportedError(blockId);
         }
-        boolean repairable = nodes.length > 0 && cluster.getWritableNodeCount() >= minReplicaCount;
+        boolean repairable = nodes.length > 0 && cluster.placement().getWritableNodeCount() >= minReplicaCount;
         throw new ClientException(
                 repairable ? ErrorKind.RETRIABLE : ErrorKind.IO,
                 "Block " + blockId + " has " + nodes.length + " replicas, and needs " + minReplicaCount
@@ -149,7 +153,7 @@ public final class BlockLocator {
             long blockId = badBlock.block().blockId();
             if (blocks.findOwner(blockId) != 0) {
                 for (int node : findNodes(badBlock.nodes())) {
-                    cluster.verifyReplica(blocks.getVersion(blockId), node);
+                    cluster.replicas().verifyReplica(blocks.getVersion(blockId), node);
                 }
             }
         }
@@ -199,7 +203,7 @@ public final class BlockLocator {
         if (blocks.isOpen(blockId)) {
             return new LocatedBlock(blocks.getVersion(blockId), offset, locateMembers(blockId), tokenSource);
         }
-        int[] nodes = cluster.getCurrentNodes(blockId);
+        int[] nodes = cluster.replicas().getCurrentNodes(blockId);
         List<NodeLocation> locations = new ArrayList<>(nodes.length);
         int localCount = 0;
         int healthyCount = 0;
@@ -207,14 +211,15 @@ public final class BlockLocator {
         int rotation = Long.hashCode(context.clientIdLow() + blockId) + context.callId();
         for (int index = 0; index < nodes.length; index++) {
             int node = nodes[Math.floorMod((long) rotation + index, nodes.length)];
-            NodeLocation location = cluster.getLocation(node);
-            if (cluster.isSilent(node)) {
+            NodeLocation location = cluster.nodes().getLocation(node);
+            if (cluster.nodes().isSilent(node)) {
                 locations.add(location);
-            } else if (cluster.isSuspected(node) || cluster.getServiceState(node) == ServiceState.DECOMMISSIONED) {
+            } else if (cluster.nodes().isSuspected(node)
+                    || cluster.nodes().getServiceState(node) == ServiceState.DECOMMISSIONED) {
                 locations.add(responsiveCount++, location);
             } else {
                 locations.add(
-                        cluster.getIpAddress(node).equals(context.clientHost()) ? localCount++ : healthyCount,
+                        cluster.nodes().getIpAddress(node).equals(context.clientHost()) ? localCount++ : healthyCount,
                         location);
                 healthyCount++;
                 responsiveCount++;
@@ -241,10 +246,10 @@ public final class BlockLocator {
         record Member(NodeLocation location, boolean silent, boolean suspected, long processStartNanos) {}
         return Arrays.stream(blocks.getMembers(blockId))
                 .mapToObj(node -> new Member(
-                        cluster.getLocation(node),
-                        cluster.isSilent(node),
-                        cluster.isSuspected(node),
-                        cluster.getProcessStartNanos(node)))
+                        cluster.nodes().getLocation(node),
+                        cluster.nodes().isSilent(node),
+                        cluster.nodes().isSuspected(node),
+                        cluster.nodes().getProcessStartNanos(node)))
                 .sorted(Comparator.comparing(Member::silent)
                         .thenComparing(Member::suspected)
                         .thenComparingLong(Member::processStartNanos))

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.proto.ServiceState;
 
 /** Selects the holders of a closed block that take part in an append or a truncation, by their service state. */
@@ -22,7 +23,7 @@ final class PipelineHolders {
             StorageCluster cluster, long blockId, int[] holders, int replication, int minReplicaCount)
             throws ClientException {
         IntArrayList selected = new IntArrayList(holders);
-        if (selected.removeIf(node -> cluster.getServiceState(node) == ServiceState.DECOMMISSIONED)
+        if (selected.removeIf(node -> cluster.nodes().getServiceState(node) == ServiceState.DECOMMISSIONED)
                 && countResponsive(cluster, selected) < minReplicaCount) {
             throw new ClientException(
                     ErrorKind.RETRIABLE,
@@ -30,14 +31,16 @@ final class PipelineHolders {
                             + " replicas on reachable nodes that are not decommissioned");
         }
         IntArrayList staying = selected.clone();
-        staying.removeIf(node -> cluster.getServiceState(node) == ServiceState.DRAINING);
+        staying.removeIf(node -> cluster.nodes().getServiceState(node) == ServiceState.DRAINING);
         int[] nodes = (countResponsive(cluster, staying) >= replication ? staying : selected).toIntArray();
         IntArrays.mergeSort(
-                nodes, (first, second) -> Boolean.compare(cluster.isSilent(first), cluster.isSilent(second)));
+                nodes,
+                (first, second) -> Boolean.compare(
+                        cluster.nodes().isSilent(first), cluster.nodes().isSilent(second)));
         return nodes;
     }
 
     private static long countResponsive(StorageCluster cluster, IntList nodes) {
-        return nodes.intStream().filter(node -> !cluster.isSilent(node)).count();
+        return nodes.intStream().filter(node -> !cluster.nodes().isSilent(node)).count();
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 
 /** Decides whether a block without a reported replica is only unreported (I8). Thread-safe, apart from {@link #refresh} and {@link #mayBeUnreported}. */
 public final class ReportProgress {
@@ -34,8 +35,8 @@ public final class ReportProgress {
 
     /** Publishes the state of the reports. The apply thread calls it each second, and before it locates blocks. */
     public void refresh() {
-        unaccountedVolume = cluster.hasUnaccountedVolume();
-        inSafeMode = cluster.findSafeModeReason() != null;
+        unaccountedVolume = cluster.replicas().hasUnaccountedVolume();
+        inSafeMode = cluster.replicas().findSafeModeReason() != null;
         if (inSafeMode) {
             writableSinceNanos = clock.nowNanos();
         }
@@ -46,7 +47,9 @@ public final class ReportProgress {
      * answer false. On another thread this throws instead, which moves the query to the apply thread.
      */
     boolean mayBeUnreported(BlockVersion block) {
-        return unaccountedVolume || isRecentShortage(block) || cluster.hasAwaitedNode(block.blockId());
+        return unaccountedVolume
+                || isRecentShortage(block)
+                || cluster.replicas().hasAwaitedNode(block.blockId());
     }
 
     /** Like {@link #mayBeUnreported}, but true only for a bounded time: while a report is likely to arrive soon. */
@@ -57,7 +60,7 @@ public final class ReportProgress {
     /** Returns whether {@link #isReportImminent} is true for every block. */
     boolean areFullReportsArriving() {
         return unaccountedVolume
-                && (cluster.isSafeModeEndingSoon()
+                && (cluster.replicas().isSafeModeEndingSoon()
                         || (!inSafeMode && clock.nowNanos() - writableSinceNanos < LATE_REPORT_TIMEOUT_NANOS));
     }
 

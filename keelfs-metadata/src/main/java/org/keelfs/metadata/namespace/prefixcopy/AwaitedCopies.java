@@ -11,8 +11,8 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.location.BlockLocator;
-import org.keelfs.metadata.namespace.location.StorageCluster;
 
 /** Holds calls while the holders of a closed block copy its prefix to a reserved block. The file stays unchanged and unlocked. */
 final class AwaitedCopies {
@@ -53,7 +53,7 @@ final class AwaitedCopies {
         if (copy == null) {
             shared.resumeActions.add(resumeAction);
         } else if (copy.holders().length < blocks.getMinReplicaCount(file)) {
-            checkHoldersResponsive(file, cluster.getCurrentNodes(prefix.blockId()));
+            checkHoldersResponsive(file, cluster.replicas().getCurrentNodes(prefix.blockId()));
             // After an order that failed on its node, each retry would only add a copy to the trash of the other
             // holders.
             if (copy.interruptedCount() > 0 && copy.holders().length + copy.interruptedCount() == shared.orderCount) {
@@ -74,8 +74,9 @@ final class AwaitedCopies {
 
     /** Makes the client retry while too few holders can copy, until the others return or are declared lost. */
     private void checkHoldersResponsive(int file, int[] holders) throws ClientException {
-        long responsiveCount =
-                Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).count();
+        long responsiveCount = Arrays.stream(holders)
+                .filter(node -> !cluster.nodes().isSilent(node))
+                .count();
         if (responsiveCount < holders.length && responsiveCount < blocks.getMinReplicaCount(file)) {
             throw new ClientException(
                     ErrorKind.RETRIABLE,

@@ -9,7 +9,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
-import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.ReleaseBlockEdit;
 import org.keelfs.metadata.namespace.proto.ReplaceBlockEdit;
@@ -58,7 +58,7 @@ final class PrefixCopies {
         runningBlockIds.add(reservedBlockId);
         BlockVersion target = new BlockVersion(
                 reservedBlockId, blocks.getVersion(reservedBlockId).generation(), prefix.length());
-        cluster.copyPrefix(prefix, target, nodeIndexes, result -> {
+        cluster.openBlocks().copyPrefix(prefix, target, nodeIndexes, result -> {
             callback.accept(new Copy(reservedBlockId, result.holders(), result.interruptedCount()));
             runningBlockIds.remove(reservedBlockId);
         });

@@ -29,9 +29,9 @@ import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.call.FencedAttemptException;
 import org.keelfs.metadata.namespace.call.SliceScheduler;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.ReportProgress;
-import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.FormatEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.read.ConcurrentQueries;
@@ -180,7 +180,7 @@ public final class NamespaceService implements AutoCloseable {
             }
             return;
         }
-        String safeModeReason = cluster.findSafeModeReason();
+        String safeModeReason = cluster.replicas().findSafeModeReason();
         if (safeModeReason != null) {
             throw new ClientException(ErrorKind.RETRIABLE, "The metadata server is in safe mode: " + safeModeReason);
         }
@@ -222,7 +222,7 @@ public final class NamespaceService implements AutoCloseable {
 
     private void runMaintenance() {
         reports.refresh();
-        boolean inSafeMode = cluster.findSafeModeReason() != null;
+        boolean inSafeMode = cluster.replicas().findSafeModeReason() != null;
         writeHandlers.runMaintenance(inSafeMode);
         if (!inSafeMode) {
             treeHandlers.runMaintenance();

@@ -84,7 +84,7 @@ final class TreeHandlers implements AutoCloseable {
         reclaimScheduled = true;
         loop.schedule(RECLAIM_INTERVAL, () -> {
             reclaimScheduled = false;
-            if (!closed && support.cluster().findSafeModeReason() == null) {
+            if (!closed && support.cluster().replicas().findSafeModeReason() == null) {
                 support.edits()
                         .appendServerEdit(NamespaceEdit.newBuilder()
                                 .setReclaim(ReclaimEdit.newBuilder().setInNameOrder(true)));

@@ -19,7 +19,7 @@ import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
-import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.proto.CloseEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -104,7 +104,7 @@ public final class CompleteCalls {
         long blockId = blocks.findOpenBlock(lease.getInode());
         BlockVersion block =
                 new BlockVersion(blockId, blocks.getVersion(blockId).generation(), length);
-        return cluster.countFinalizedReplicas(block) >= lease.getMinReplicaCount();
+        return cluster.replicas().countFinalizedReplicas(block) >= lease.getMinReplicaCount();
     }
 
     private boolean hasReportedReplicas(Lease lease, long lastLength) {
@@ -116,7 +116,7 @@ public final class CompleteCalls {
         for (long blockId = blocks.getBlockAt(file, lease.getFirstWrittenBlockIndex());
                 blockId != 0 && blockId != openBlockId;
                 blockId = blocks.getNextBlock(blockId)) {
-            if (cluster.getCurrentNodes(blockId).length < lease.getLowestMinReplicaCount()) {
+            if (cluster.replicas().getCurrentNodes(blockId).length < lease.getLowestMinReplicaCount()) {
                 return false;
             }
         }
@@ -132,7 +132,7 @@ public final class CompleteCalls {
                 holdsByFile.computeIfAbsent(file, _ -> new Hold(clock.nowNanos() + timeoutNanos, new ArrayList<>()));
         if (clock.nowNanos() - hold.deadlineNanos() >= 0) {
             throw new ClientException(
-                    cluster.hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
+                    cluster.replicas().hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
                     "Cannot close " + state.getTree().getPath(file) + ": a block has too few reported replicas");
         }
         hold.calls().add(call);

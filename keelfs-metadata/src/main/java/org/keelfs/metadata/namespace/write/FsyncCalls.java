@@ -13,7 +13,7 @@ import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
-import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.proto.FsyncEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -72,7 +72,7 @@ public final class FsyncCalls {
     }
 
     private void holdForConfirmation(Call call, BlockVersion block) {
-        cluster.confirmLength(block, length -> {
+        cluster.openBlocks().confirmLength(block, length -> {
             confirmationsByCall.put(call, new BlockVersion(block.blockId(), block.generation(), length));
             call.resume();
             confirmationsByCall.remove(call);

@@ -12,7 +12,7 @@ import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.lease.LeaseRenewals;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
-import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 
 /**
  * Finds open blocks whose writers do not replace lost members. Repair skips open blocks, so only a lease recovery helps them. A stream
@@ -68,7 +68,7 @@ final class IdleBlockMonitor {
     /** Returns how long the block's state must last before the lease is recovered, or nothing if that state needs no recovery. */
     private OptionalLong findTimeoutNanos(Lease lease, long blockId) {
         int[] members = blocks.getMembers(blockId);
-        List<ClassifiedReplica> survivors = cluster.findSurvivingReplicas(blockId, members);
+        List<ClassifiedReplica> survivors = cluster.openBlocks().findSurvivingReplicas(blockId, members);
         if (!survivors.isEmpty() && isPipelineWorking(blockId, members, survivors)) {
             return OptionalLong.empty();
         }
@@ -83,7 +83,7 @@ final class IdleBlockMonitor {
                 || writerFailed
                 || (lease.getSavedBlockLength() > 0
                         && profile.mayAppendWithoutNewStamp()
-                        && cluster.needsRecoveryForReaders(blockId, members))) {
+                        && cluster.openBlocks().needsRecoveryForReaders(blockId, members))) {
             return OptionalLong.of(profile.canRecoverPipeline() ? MIN_OPEN_DURATION_NANOS : MIN_FAILED_DURATION_NANOS);
         }
         return OptionalLong.empty();
@@ -93,7 +93,7 @@ final class IdleBlockMonitor {
     private boolean isPipelineWorking(long blockId, int[] members, List<ClassifiedReplica> survivors) {
         return Arrays.stream(members)
                 .allMatch(node -> survivors.stream().anyMatch(survivor -> survivor.nodeIndex() == node)
-                        ? cluster.hasConnectedWriter(node, blockId)
-                        : cluster.isSilent(node));
+                        ? cluster.openBlocks().hasConnectedWriter(node, blockId)
+                        : cluster.nodes().isSilent(node));
     }
 }

@@ -27,7 +27,7 @@ import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
-import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.proto.BeginRecoveryEdit;
 import org.keelfs.metadata.namespace.proto.CloseEdit;
 import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
@@ -169,7 +169,7 @@ public final class LeaseManager {
             if (blocks.findWrittenFile(blockId) == 0) {
                 attemptedBlockIds.remove(blockId);
                 recoveringBlockIds.remove(blockId);
-                cluster.cancelRecovery(blockId);
+                cluster.openBlocks().cancelRecovery(blockId);
             }
         }
         idleBlocks.removeClosedBlocks();
@@ -178,7 +178,8 @@ public final class LeaseManager {
                 .filter(lease -> !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode())))
                 .toList();
         // A client's request for a recovery must not queue behind all the files of a dead client.
-        int maxCount = Math.max(0, MAX_RECOVERIES_PER_CHECK - cluster.getQueuedRecoveryCount());
+        int maxCount =
+                Math.max(0, MAX_RECOVERIES_PER_CHECK - cluster.openBlocks().getQueuedRecoveryCount());
         // Successive checks start at different leases, so that recoveries that keep failing cannot starve the others.
         firstDueIndex = dueLeases.size() > maxCount ? (firstDueIndex + maxCount) % dueLeases.size() : 0;
         for (int offset = 0; offset < Math.min(dueLeases.size(), maxCount); offset++) {
@@ -230,7 +231,7 @@ public final class LeaseManager {
             RecoveryRequest request = new RecoveryRequest(blockId, generation);
             recoveringBlockIds.add(blockId);
             attemptedBlockIds.add(blockId);
-            cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));
+            cluster.openBlocks().recoverBlock(request, outcome -> finishRecovery(request, outcome));
         }
         return blockId == 0;
     }
@@ -238,7 +239,7 @@ public final class LeaseManager {
     private void finishRecovery(RecoveryRequest request, RecoveryOutcome outcome) {
         recoveringBlockIds.remove(request.blockId());
         int file = blocks.findWrittenFile(request.blockId());
-        if (!tree.isWithin(file, DirectoryTree.ROOT) || cluster.findSafeModeReason() != null) {
+        if (!tree.isWithin(file, DirectoryTree.ROOT) || cluster.replicas().findSafeModeReason() != null) {
             return;
         }
         FinishRecoveryEdit.Builder edit = FinishRecoveryEdit.newBuilder().setInode(file);

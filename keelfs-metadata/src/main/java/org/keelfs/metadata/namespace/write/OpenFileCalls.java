@@ -33,8 +33,8 @@ import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.NewPaths;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.location.BlockLocator;
-import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.proto.AppendEdit;
 import org.keelfs.metadata.namespace.proto.CreateEdit;
@@ -148,7 +148,7 @@ public final class OpenFileCalls {
                     .checkFileGrowth(
                             file,
                             (inodes.getBlockSize(file) - blocks.getLength(lastBlockId)) * inodes.getReplication(file));
-            if (cluster.tryHoldAppend(lastBlockId, call::resumeUnlessAbandoned)) {
+            if (cluster.openBlocks().tryHoldAppend(lastBlockId, call::resumeUnlessAbandoned)) {
                 return null;
             }
             boolean mayReuseStamp =
@@ -159,7 +159,7 @@ public final class OpenFileCalls {
             if (members == null) {
                 return null;
             }
-            cluster.recordSessions(members);
+            cluster.openBlocks().recordSessions(members);
 
             edit.addAllMembers(IntList.of(members)).setIssuesStamp(mayReuseStamp);
         }
@@ -197,8 +197,9 @@ public final class OpenFileCalls {
     /** Go cannot drop a member, so it gets no unreachable holder if the others are enough. */
     private int[] selectAppendMembers(long blockId, int minReplicaCount, String clientName) throws ClientException {
         int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
-        int[] reachable =
-                Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).toArray();
+        int[] reachable = Arrays.stream(holders)
+                .filter(node -> !cluster.nodes().isSilent(node))
+                .toArray();
         return !ClientProfile.identifyWriter(clientName).canRecoverPipeline() && reachable.length >= minReplicaCount
                 ? reachable
                 : holders;
@@ -227,11 +228,13 @@ public final class OpenFileCalls {
             throw new ClientException(ErrorKind.LEASE_EXPIRED, "The reopened block no longer exists");
         }
         if (blockId != 0 && outcome.detail() != AppendedFile.NO_REOPENED_BLOCK) {
-            int[] nodes = blocks.isOpen(blockId) ? blocks.getMembers(blockId) : cluster.getCurrentNodes(blockId);
+            int[] nodes = blocks.isOpen(blockId)
+                    ? blocks.getMembers(blockId)
+                    : cluster.replicas().getCurrentNodes(blockId);
             lastBlock = new LocatedBlock(
                     new BlockVersion(blockId, 0, blocks.getLength(blockId)),
                     blocks.getLastBlockOffset(file),
-                    Arrays.stream(nodes).mapToObj(cluster::getLocation).toList(),
+                    Arrays.stream(nodes).mapToObj(cluster.nodes()::getLocation).toList(),
                     BlockTokenSource.NONE);
         }
         return new AppendResult(

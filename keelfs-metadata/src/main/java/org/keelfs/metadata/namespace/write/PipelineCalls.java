@@ -27,8 +27,8 @@ import org.keelfs.metadata.namespace.QuotaTable;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.location.BlockLocator;
-import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.AbandonBlockEdit;
 import org.keelfs.metadata.namespace.proto.AddBlockEdit;
 import org.keelfs.metadata.namespace.proto.IssueGenerationEdit;
@@ -104,18 +104,25 @@ public final class PipelineCalls {
         long addedBytes = blocks.findOpenBlock(file) != 0 ? previousLength : inodes.getBlockSize(file);
         quotas.checkFileGrowth(file, addedBytes * inodes.getReplication(file));
         int[] excludedNodes = locator.findNodes(request.excludedNodes());
-        int[] members = cluster.chooseTargets(
-                inodes.getReplication(file), inodes.getBlockSize(file), NO_NODES, excludedNodes, lease.getClientHost());
+        int[] members = cluster.placement()
+                .chooseTargets(
+                        inodes.getReplication(file),
+                        inodes.getBlockSize(file),
+                        NO_NODES,
+                        excludedNodes,
+                        lease.getClientHost());
         int minReplicaCount = blocks.getMinReplicaCount(file);
         checkNotReconnecting(members.length, minReplicaCount, inodes.getReplication(file));
         if (members.length < minReplicaCount) {
             throw new ClientException(
-                    excludedNodes.length == 0 && cluster.hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
+                    excludedNodes.length == 0 && cluster.replicas().hasUnaccountedVolume()
+                            ? ErrorKind.RETRIABLE
+                            : ErrorKind.IO,
                     "A block of " + tree.getPath(file) + " needs " + minReplicaCount
                             + " storage nodes, but only " + members.length + " can take it, with "
                             + excludedNodes.length + " excluded by the client");
         }
-        cluster.recordSessions(members);
+        cluster.openBlocks().recordSessions(members);
         AddBlockEdit.Builder edit = AddBlockEdit.newBuilder()
                 .setInode(file)
                 .setPreviousLength(previousLength)
@@ -141,7 +148,8 @@ public final class PipelineCalls {
         Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
         if (blocks.findWrittenFile(request.block().blockId()) == file) {
             checkBlockLength(lease, 0);
-            cluster.recordAbandonedPipeline(blocks.getMembers(request.block().blockId()));
+            cluster.placement()
+                    .recordAbandonedPipeline(blocks.getMembers(request.block().blockId()));
             edits.appendCallEdit(
                     call,
                     NamespaceEdit.newBuilder()
@@ -162,12 +170,13 @@ public final class PipelineCalls {
         if (replacements.isExhausted(request.block().generation())) {
             return locator.locateForWriting(lease, request.block(), -1, existingNodes);
         }
-        int[] newNodes = cluster.chooseTargets(
-                request.additionalCount(),
-                inodes.getBlockSize(file),
-                existingNodes,
-                locator.findNodes(request.excludedNodes()),
-                lease.getClientHost());
+        int[] newNodes = cluster.placement()
+                .chooseTargets(
+                        request.additionalCount(),
+                        inodes.getBlockSize(file),
+                        existingNodes,
+                        locator.findNodes(request.excludedNodes()),
+                        lease.getClientHost());
         int[] pipeline = IntStream.concat(Arrays.stream(existingNodes), Arrays.stream(newNodes))
                 .toArray();
         checkNotReconnecting(
@@ -227,7 +236,7 @@ public final class PipelineCalls {
             // hdfs-native sends the length that it has buffered, which no replica need have.
             length = blocks.getLength(blockId);
         }
-        cluster.recordPipelineChange(blocks.getMembers(blockId), members);
+        cluster.placement().recordPipelineChange(blocks.getMembers(blockId), members);
         UpdatePipelineEdit.Builder edit = UpdatePipelineEdit.newBuilder()
                 .setInode(lease.getInode())
                 .setGeneration(newBlock.generation())
@@ -281,7 +290,7 @@ public final class PipelineCalls {
      */
     private void checkNotReconnecting(int nodeCount, int minNodeCount, int expectedNodeCount) throws ClientException {
         if (nodeCount < expectedNodeCount) {
-            int reconnectingCount = cluster.countReconnectingNodes();
+            int reconnectingCount = cluster.nodes().countReconnectingNodes();
             if (reconnectingCount >= (nodeCount < minNodeCount ? 1 : MASS_RECONNECT_NODE_COUNT)) {
                 throw new ClientException(ErrorKind.RETRIABLE, reconnectingCount + " storage nodes are reconnecting");
             }
@@ -328,7 +337,7 @@ public final class PipelineCalls {
 
     /** hdfs-native commits a stamp even if its pipeline refused the setup, which would make the intact replicas stale. */
     private void checkReplicasResumed(Lease lease, BlockVersion newBlock, int[] members) throws ClientException {
-        List<ClassifiedReplica> replicas = cluster.getReportedReplicas(newBlock.blockId());
+        List<ClassifiedReplica> replicas = cluster.replicas().getReportedReplicas(newBlock.blockId());
         long resumedCount = replicas.stream()
                 .filter(reported -> reported.replica().stamp() == newBlock.generation()
                         && reported.verdict() != Verdict.CORRUPT

@@ -1,0 +1,98 @@
+package org.keelfs.metadata.namespace.cluster;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.NodeHeartbeat;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.recovery.BlockRecovery;
+import org.keelfs.metadata.recovery.PrefixCopier;
+import org.keelfs.metadata.recovery.RecoveryOutcome;
+import org.keelfs.metadata.recovery.RecoveryRequest;
+
+/** The {@link OpenBlockOperations} of a running, active server. */
+public record LiveOpenBlockOperations(
+        Roster roster,
+        Liveness liveness,
+        VolumeAccounting accounting,
+        ReplicaLocations locations,
+        BlockPlacement placement,
+        BlockRecovery recovery,
+        BiPredicate<Long, Runnable> appendHolder,
+        PrefixCopier prefixCopier)
+        implements OpenBlockOperations {
+    @Override
+    public void recordSessions(int[] nodeIndexes) {
+        Arrays.stream(nodeIndexes).forEach(recovery.getSessions()::recordSession);
+    }
+
+    @Override
+    public boolean tryHoldAppend(long blockId, Runnable callback) {
+        return appendHolder.test(blockId, callback);
+    }
+
+    @Override
+    public List<ClassifiedReplica> findSurvivingReplicas(long blockId, int[] members) {
+        List<ClassifiedReplica> current = locations.getReplicas(blockId).stream()
+                .filter(reported -> reported.verdict() == Verdict.CURRENT)
+                .toList();
+        boolean repairable = current.size() < members.length
+                && areReportedOrLost(members)
+                && placement.getWritableNodeCount() > current.size();
+        return repairable ? current : List.of();
+    }
+
+    @Override
+    public boolean hasConnectedWriter(int nodeIndex, long blockId) {
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+        return heartbeat != null
+                && heartbeat.message().getDataPath().getWrittenBlockIdsList().contains(blockId);
+    }
+
+    @Override
+    public boolean needsRecoveryForReaders(long blockId, int[] members) {
+        return areReportedOrLost(members)
+                && Arrays.stream(members).noneMatch(node -> hasConnectedWriter(node, blockId))
+                && recovery.getLengths().needsRecoveryForReaders(blockId);
+    }
+
+    private boolean areReportedOrLost(int[] nodeIndexes) {
+        return Arrays.stream(nodeIndexes).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
+                && Arrays.stream(nodeIndexes).noneMatch(accounting::isPossibleHolder);
+    }
+
+    @Override
+    public void confirmLength(BlockVersion block, LongConsumer callback) {
+        recovery.getLengths().confirmLength(block.blockId(), block.length(), callback);
+    }
+
+    @Override
+    public int getQueuedRecoveryCount() {
+        return recovery.getQueuedAttemptCount();
+    }
+
+    @Override
+    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+        recovery.recoverBlock(request, callback);
+    }
+
+    @Override
+    public void cancelRecovery(long blockId) {
+        recovery.cancelRecovery(blockId);
+    }
+
+    @Override
+    public void copyPrefix(
+            BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback) {
+        prefixCopier.copyPrefix(source.toReplicaVersion(), target.toReplicaVersion(), nodeIndexes, callback);
+    }
+}
