@@ -12,7 +12,7 @@ further losses, each of which was reproduced in the simulator and fixed:
 
 | Counterexample | Fix |
 | --- | --- |
-| The writer echoes while it is cut off from the copy, so the nodes do not hear of the copy | An echo names every process in the writer's watermark |
+| The writer echoes while it is cut off from the copy, so the nodes do not hear of the copy | At first, an echo named every process in the writer's watermark. The model showed that the next fix covers this case too, so that rule was deleted. |
 | The lost watermark still verifies a copy that the rebuilt one has never met | The rebuilt one names an unknown process for each unreached node, which must then be verified again |
 | A node keeps one server's watermark while its copy runs | An unknown process voids any collected watermark, not only a complete set |
 

@@ -550,7 +550,7 @@ final class RoleMachine {
             health.completeHeartbeat(heartbeat);
             announcedProcessIds = listReachableProcessIds();
             heartbeat.addAllNodeProcessIds(announcedProcessIds);
-            rebuilder.completeHeartbeat(heartbeat, role instanceof Active);
+            rebuilder.completeHealth(heartbeat.getHealthBuilder(), role instanceof Active);
         }
 
         @Override

@@ -1,6 +1,5 @@
 package org.keelfs.journal.client;
 
-import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.ServerHealth;
 import org.keelfs.journal.protocol.NodeLink;
 import org.keelfs.journal.protocol.NodeLinks;
@@ -10,8 +9,8 @@ import org.keelfs.journal.protocol.NodeLinks;
  * (invariant I11). An admitted majority is not enough, because it can include the paused original of a copy that has
  * committed since, which only the lost watermark knew. Confined to the journal's event loop.
  *
- * <p>A writer is live if it has echoed this server's process id. The same heartbeat names every process in the writer's
- * watermark, reachable or not, so a node that relays the echo refuses the original of any copy that the writer can use.
+ * <p>A writer is live if it has echoed this server's process id. The rebuilt watermark makes each node that this server has not
+ * reached be verified again, so it need not know which copies the writer can use.
  */
 final class WatermarkRebuilder {
     private final NodeLinks links;
@@ -25,8 +24,7 @@ final class WatermarkRebuilder {
     }
 
     /** Asks the writer for an echo while the watermark is incomplete. An active server echoes the others' requests. */
-    void completeHeartbeat(Heartbeat.Builder heartbeat, boolean isActive) {
-        ServerHealth.Builder health = heartbeat.getHealthBuilder();
+    void completeHealth(ServerHealth.Builder health, boolean isActive) {
         if (!watermark.isComplete()) {
             health.setEchoRequestId(processId);
         }
@@ -37,11 +35,6 @@ final class WatermarkRebuilder {
                     .filter(requestId -> requestId != 0)
                     .distinct()
                     .forEach(health::addEchoedIds);
-        }
-        if (health.getEchoedIdsCount() > 0) {
-            heartbeat
-                    .clearNodeProcessIds()
-                    .addAllNodeProcessIds(watermark.getCurrent().getNodeProcessIdsList());
         }
     }
 
