@@ -219,18 +219,8 @@ class DuplicateIdentityTest {
         network.isolate(copy);
         nodes.get(2).resume();
         cluster.runPastTimeouts();
-        cluster.startServer(1);
-        cluster.runPastTimeouts();
-        network.heal();
-        List.of(nodes.get(2), servers.get(1)).forEach(network::isolate);
-        long recordId = cluster.writeRecords(1);
-        List.of(copy, nodes.get(0), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
 
-        resumeOriginal();
-
-        assertThat(cluster.getServer(1).isActive()).isFalse();
-        cluster.startJournalNode(0);
-        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
+        assertOriginalElectsNoServerThatRebuiltBeforeACommit();
     }
 
     /** Only metadata-1 has reached the copy, which keeps that watermark while metadata-1 loses it and rebuilds another. */
@@ -246,18 +236,8 @@ class DuplicateIdentityTest {
         network.resetConnections(servers.get(1));
         network.heal();
         network.isolate(copy);
-        cluster.startServer(1);
-        cluster.runPastTimeouts();
-        network.heal();
-        List.of(nodes.get(2), servers.get(1)).forEach(network::isolate);
-        long recordId = cluster.writeRecords(1);
-        List.of(copy, nodes.get(0), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
 
-        resumeOriginal();
-
-        assertThat(cluster.getServer(1).isActive()).isFalse();
-        cluster.startJournalNode(0);
-        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
+        assertOriginalElectsNoServerThatRebuiltBeforeACommit();
     }
 
     /** The restarted original has only metadata-1's watermark when its copy takes over, and elects that server. */
@@ -468,6 +448,21 @@ class DuplicateIdentityTest {
         CompletableFuture<Long> write = cluster.startWrite(writer);
         cluster.runPastTimeouts();
         assertThat(write).isNotDone();
+    }
+
+    private void assertOriginalElectsNoServerThatRebuiltBeforeACommit() {
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        network.heal();
+        List.of(nodes.get(2), servers.get(1)).forEach(network::isolate);
+        long recordId = cluster.writeRecords(1);
+        List.of(copy, nodes.get(0), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
+
+        resumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+        cluster.startJournalNode(0);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
     }
 
     private void restartNodesWithoutSecondServer(int... nodeIndexes) {
