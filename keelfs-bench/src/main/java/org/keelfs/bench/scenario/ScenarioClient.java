@@ -12,6 +12,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.ipc.CallerContext;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RetriableException;
 import org.keelfs.bench.dataset.BlockCatalog;
@@ -19,6 +20,7 @@ import org.keelfs.bench.dataset.Dataset;
 import org.keelfs.bench.dataset.GeneratedContents;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
+import org.keelfs.hdfs.rpc.ProfileDeclarations;
 
 /** An unmodified Hadoop client that knows what the dataset's files contain. */
 final class ScenarioClient implements AutoCloseable {
@@ -67,14 +69,21 @@ final class ScenarioClient implements AutoCloseable {
         }
     }
 
-    /** Asks the active server once for the file's locations, and returns whether it says to retry. */
+    /**
+     * Asks the active server once for the file's locations, and returns whether it says to retry. It asks as a gateway, because a router
+     * would repeat any other Java client's call instead.
+     */
     boolean isReadRetryable(Path path) throws IOException {
+        CallerContext originalContext = CallerContext.getCurrent();
+        CallerContext.setCurrent(new CallerContext.Builder(ProfileDeclarations.GATEWAY_CALLER_CONTEXT).build());
         try (DFSClient client =
                 new DFSClient(new InetSocketAddress(FleetSpec.HOST, deployment.getActivePort()), new Configuration())) {
             client.getLocatedBlocks(path.toString(), 0);
             return false;
         } catch (RemoteException e) {
             return e.getClassName().equals(RetriableException.class.getName());
+        } finally {
+            CallerContext.setCurrent(originalContext);
         }
     }
 
