@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,10 @@ class SafeModeTest {
         node.reportTo(server);
         cluster.deliverMessages();
         appendEdit(server.rollbackDetector.createOverrideEdit());
+        assertThat(server.safeMode.getStatus().describe()).contains("trash");
+        appendEdit(SafeModeEdit.newBuilder()
+                .setRestoreFinished(Empty.getDefaultInstance())
+                .build());
         long newBlockId = server.writeBlock(node);
         cluster.simulation.runFor(ofSeconds(5));
 
