@@ -43,7 +43,7 @@ final class BlockTokensTest {
 
     @Test
     void refusesMissingExpiredAndForeignTokens() {
-        byte[] token = tokens.issueShortReadToken(5);
+        byte[] token = tokens.issuePrefixReadToken(5, 700);
 
         assertThatThrownBy(() -> tokens.verifyToken(new byte[0], 5)).hasMessageContaining("missing");
         assertThatThrownBy(() -> tokens.verifyToken(token, 6)).hasMessageContaining("block 5, not 6");
