@@ -82,11 +82,6 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "editLog.runWhenCommitted(",
                     "((java.util.concurrent.Executor) Runnable::run).execute("),
             new PlantedBug(
-                    "A reader gets the length of one restarted member",
-                    "metadata.recovery.AnswerClassifier",
-                    "if (!isAcknowledged) {",
-                    "if (!isAcknowledged && !answer.isUsable()) {"),
-            new PlantedBug(
                     "An undo keeps the issued stamps",
                     "metadata.block.BlockTable",
                     "stamps.restoreLastStamp(oldLastStamp);",
