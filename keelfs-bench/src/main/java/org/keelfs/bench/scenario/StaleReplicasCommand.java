@@ -1,5 +1,7 @@
 package org.keelfs.bench.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -40,12 +42,14 @@ import picocli.CommandLine.Command;
                         + " that node report first. Its old replicas may not be read, counted or copied.")
 public final class StaleReplicasCommand extends MeasurementCommand {
     private static final int AWAY_NODE = 0;
-    private static final int MAX_FILE_COUNT = 100;
+    private static final int MAX_FILE_COUNT = 125;
     private static final int CHANGED_BYTES = 100;
 
     private enum Change {
         APPEND,
-        TRUNCATE,
+        TRUNCATE_TO_ZERO,
+        /** Seals the block, so the old copy stays current for its prefix. */
+        TRUNCATE_INSIDE_BLOCK,
         OVERWRITE,
         DELETE
     }
@@ -65,10 +69,12 @@ public final class StaleReplicasCommand extends MeasurementCommand {
             deployment.startAll();
             deployment.getFleet().stopNodes(node -> node == AWAY_NODE);
             List<ChangedFile> files = new ArrayList<>();
+            List<ChangedFile> sealedFiles = new ArrayList<>();
             for (int file : selectedFiles) {
-                Change change = Change.values()[files.size() % Change.values().length];
-                files.add(changeFile(
-                        client, new Path(dataset.getFilePath(file)), client.getOriginalContents(file), change));
+                Change change = Change.values()[(files.size() + sealedFiles.size()) % Change.values().length];
+                (change == Change.TRUNCATE_INSIDE_BLOCK ? sealedFiles : files)
+                        .add(changeFile(
+                                client, new Path(dataset.getFilePath(file)), client.getOriginalContents(file), change));
             }
             scenario.waitForQuietPeriod();
             scenario.waitForRepair(0);
@@ -81,6 +87,11 @@ public final class StaleReplicasCommand extends MeasurementCommand {
                     .collect(Collectors.toSet());
 
             reportAwayNodeFirst(scenario, client, files);
+            for (ChangedFile file : sealedFiles) {
+                scenario.check(
+                        client.hasContents(file.path(), requireNonNull(file.contents())),
+                        "the old copy of " + file.path() + " serves exactly the surviving bytes");
+            }
             deployment.getFleet().startNodes(node -> !holders.contains(FleetSpec.getNodeName(node)));
             scenario.waitForStatus(
                     "all nodes but one block's holders",
@@ -129,7 +140,14 @@ public final class StaleReplicasCommand extends MeasurementCommand {
                         .put(newBytes)
                         .array();
             }
-            case TRUNCATE -> {
+            case TRUNCATE_TO_ZERO -> {
+                client.getFileSystem().truncate(path, 0);
+                try (OutputStream output = client.getFileSystem().append(path)) {
+                    output.write(newBytes);
+                }
+                yield newBytes;
+            }
+            case TRUNCATE_INSIDE_BLOCK -> {
                 client.getFileSystem().truncate(path, CHANGED_BYTES);
                 yield Arrays.copyOf(original, CHANGED_BYTES);
             }
