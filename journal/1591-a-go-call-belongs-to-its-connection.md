@@ -13,3 +13,6 @@ old rule for ids until the server announces a position ([1592](1592-arrival-posi
 
 **Tests.** `RouterFaultIT.runsTheEqualCallsOfGoClientsWithOneId` replaces the Go case of `fencesDeleteThatWaitedInPausedRouter`, which sent one Go call through two routers, and
 the expected failure in `RetriedCallsTest`, whose call had no connection id. `CallForwarderTest` covers the partition. No real Go client was run through a partition.
+
+**Rust during a router's stop.** The router now takes a client's kind from `ClientProfile`. On an overloaded machine, hdfs-native 0.12 lost one call in 3 of 6 runs of up to ten router restarts. Three of those runs had
+a4c0e4ef beside them, and each build failed one. That is the known race with the end of the connection; it was not rerun on an idle machine.
