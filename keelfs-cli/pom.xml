@@ -49,6 +49,11 @@
       <version>2.46</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.keelfs</groupId>
+      <artifactId>keelfs-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

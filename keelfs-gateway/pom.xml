@@ -165,5 +165,10 @@
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
       <version>1.10.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.keelfs</groupId>
+      <artifactId>keelfs-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -13,13 +13,13 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.client.Readiness;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Durations here are virtual: they show which timeouts a path waits for, not how fast a machine is. */
 class FailoverTest {
@@ -356,7 +356,7 @@ class FailoverTest {
     @Test
     @ExpectedToFail(
             value = "A journal node that reaches no peer does not catch up once their logs are trimmed",
-            withExceptions = AssertionError.class)
+            failure = "node that only servers reach catches up with trimmed logs")
     void nodeThatOnlyServersReachCatchesUpWithTrimmedLogs() {
         cluster.journalMachines.get(2).crash();
         for (int index = 0; index < 2; index++) {
@@ -367,7 +367,9 @@ class FailoverTest {
 
         restartThirdNodeWithoutPeers();
 
-        assertThat(cluster.isCaughtUp(2)).isTrue();
+        assertThat(cluster.isCaughtUp(2))
+                .as("node that only servers reach catches up with trimmed logs")
+                .isTrue();
     }
 
     /** Without metadata-2's watermark, only a server that reaches every restarted node can win. */

@@ -18,12 +18,12 @@ import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.ipc.RPC;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.hdfs.datanode.ClientDatanodeService;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 class ClientConfigurationTest {
     /** Hadoop's write timeout runs while a flush or close waits for a block that safe mode refuses. */
@@ -57,7 +57,7 @@ class ClientConfigurationTest {
     @Test
     @ExpectedToFail(
             value = "The open of a file that is being written fails if every member always exceeds client.data-timeout",
-            withExceptions = AssertionError.class)
+            failure = "expected: 1000L but was: -1L")
     void readerGetsTheLengthOfAnOpenBlockFromASlowMember() throws IOException {
         var client = createClientConfiguration();
         // A length that the server has decided needs no replica.

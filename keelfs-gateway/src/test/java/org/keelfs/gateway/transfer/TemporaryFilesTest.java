@@ -7,7 +7,7 @@ import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.security.AccessControlException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The user loses write access to the directory during an upload. Each retry stands for one minute. */
 class TemporaryFilesTest {
@@ -29,9 +29,11 @@ class TemporaryFilesTest {
     @ExpectedToFail(
             value =
                     "An upload leaves its temporary file if its user loses write access to the directory for over an hour",
-            withExceptions = AssertionError.class)
+            failure = "deletes the file when the permission returns after two hours")
     void deletesTheFileWhenThePermissionReturnsAfterTwoHours() {
-        assertThat(isDeletedAfterDenials(120)).isTrue();
+        assertThat(isDeletedAfterDenials(120))
+                .as("deletes the file when the permission returns after two hours")
+                .isTrue();
     }
 
     private boolean isDeletedAfterDenials(int denialCount) {

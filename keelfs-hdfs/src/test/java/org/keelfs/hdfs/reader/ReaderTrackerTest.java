@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -25,6 +24,7 @@ import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.Reply;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The calls of each client library, for one path whose file is replaced. */
 final class ReaderTrackerTest {
@@ -94,13 +94,15 @@ final class ReaderTrackerTest {
     @Test
     @ExpectedToFail(
             value = "Go's first read fails if the file has grown and the server has failed over since the open",
-            withExceptions = AssertionError.class)
+            failure = "grants go a grown file after failover")
     void grantsGoAGrownFileAfterFailover() {
         fetchStatus(GO);
         fileLength++;
         tracker = createTracker();
 
-        assertThat(canRead(GO, 0, 10_000)).isTrue();
+        assertThat(canRead(GO, 0, 10_000))
+                .as("grants go a grown file after failover")
+                .isTrue();
     }
 
     @Test
@@ -118,14 +120,16 @@ final class ReaderTrackerTest {
     @Test
     @ExpectedToFail(
             value = "A Rust read fails once if the file was truncated and has grown between a status and the open",
-            withExceptions = AssertionError.class)
+            failure = "grants rust a file that was truncated before its open")
     void grantsRustAFileThatWasTruncatedBeforeItsOpen() {
         fetchStatus(RUST);
         blockId++;
         fileLength = 30_000;
         fetchStatus(RUST);
 
-        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE))
+                .as("grants rust a file that was truncated before its open")
+                .isTrue();
     }
 
     @Test
@@ -231,41 +235,47 @@ final class ReaderTrackerTest {
     @Test
     @ExpectedToFail(
             value = "After a reconnect, a deltalake file object reads a replacement truncated to the old length",
-            withExceptions = AssertionError.class)
+            failure = "refuses replacement after rust reconnects")
     void refusesReplacementAfterRustReconnects() {
         CallContext reconnected = new CallContext("ana", 0x0041, Long.MIN_VALUE, 0, 0, "");
         fetchStatus(RUST);
         replaceFile(30_000);
         fetchStatus(reconnected);
 
-        assertThat(canRead(reconnected, 0, Long.MAX_VALUE)).isFalse();
+        assertThat(canRead(reconnected, 0, Long.MAX_VALUE))
+                .as("refuses replacement after rust reconnects")
+                .isFalse();
     }
 
     @Test
     @ExpectedToFail(
             value = "The second read of one deltalake file object returns bytes of the file that has replaced it",
-            withExceptions = AssertionError.class)
+            failure = "refuses replacement between two reads of rust")
     void refusesReplacementBetweenTwoReadsOfRust() {
         fetchStatus(RUST);
         canRead(RUST, 0, Long.MAX_VALUE);
         replaceFile(30_000);
         fetchStatus(RUST);
 
-        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE))
+                .as("refuses replacement between two reads of rust")
+                .isFalse();
     }
 
     @Test
     @ExpectedToFail(
             value =
                     "After a read error, rclone opens the path again and continues in the file that has replaced its own",
-            withExceptions = AssertionError.class)
+            failure = "refuses replacement to rclone that resumes a read")
     void refusesReplacementToRcloneThatResumesARead() {
         fetchStatus(GO);
         canRead(GO, 0, fileLength);
         replaceFile(30_000);
         fetchStatus(GO);
 
-        assertThat(canRead(GO, 0, fileLength)).isFalse();
+        assertThat(canRead(GO, 0, fileLength))
+                .as("refuses replacement to rclone that resumes a read")
+                .isFalse();
     }
 
     @Test

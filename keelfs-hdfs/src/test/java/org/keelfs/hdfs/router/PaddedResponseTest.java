@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.hdfs.rpc.RpcFrames;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 class PaddedResponseTest {
     private static final RpcResponseHeaderProto SUCCESS_HEADER = RpcResponseHeaderProto.newBuilder()
@@ -52,9 +52,11 @@ class PaddedResponseTest {
     @Test
     @ExpectedToFail(
             value = "An admin call that fails after seven pings gets EOFException instead of its error",
-            withExceptions = AssertionError.class)
+            failure = "delivers error after seven pings")
     void deliversErrorAfterSevenPings() {
-        assertThat(encodeResponse(7, ERROR_HEADER)).isNotNull();
+        assertThat(encodeResponse(7, ERROR_HEADER))
+                .as("delivers error after seven pings")
+                .isNotNull();
     }
 
     private static RpcResponseHeaderProto readHeader(ByteBufInputStream input) throws IOException {

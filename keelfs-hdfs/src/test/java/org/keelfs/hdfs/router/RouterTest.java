@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
@@ -53,6 +52,7 @@ import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.proto.ServiceState;
 import org.keelfs.metadata.api.proto.ServiceState.Role;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** A real router and real links on loopback, in front of two servers whose calls the test answers. */
 @Timeout(120)
@@ -187,7 +187,7 @@ class RouterTest {
     @ExpectedToFail(
             value =
                     "A Rust call that starts between a stopping router's last response and the end of the stream is lost",
-            withExceptions = AssertionError.class)
+            failure = "answers rust call that starts after the last response")
     void answersRustCallThatStartsAfterTheLastResponse() throws Exception {
         RawRpcClient client = connectRustClientAndStopRouter();
         while (!client.isClosedByServer()) {
@@ -196,7 +196,9 @@ class RouterTest {
 
         sendCall(client, 1, "getHost");
 
-        assertThat(client.isClosedByServer()).isFalse();
+        assertThat(client.isClosedByServer())
+                .as("answers rust call that starts after the last response")
+                .isFalse();
     }
 
     private RawRpcClient connectRustClientAndStopRouter() throws Exception {
@@ -311,7 +313,7 @@ class RouterTest {
     @Test
     @ExpectedToFail(
             value = "Requests that wait on a router's link are outside rpc.buffer-memory",
-            withExceptions = AssertionError.class)
+            failure = "Extracted: links")
     void limitsRequestsQueuedOnALinkToTheBufferMemory() throws Exception {
         long bufferBytes = 4 << 20;
         configuration = configuration.with(Map.of(

@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.report.proto.DataPathStatus;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Which member a pipeline reports as failed, and what a node reports about its peers. */
 final class PipelineFailureTest extends DataTransferTestBase {
@@ -112,7 +112,7 @@ final class PipelineFailureTest extends DataTransferTestBase {
     @ExpectedToFail(
             value =
                     "A partitioned first member reports its only peer, which fails a write that must keep its replication of 2",
-            withExceptions = AssertionError.class)
+            failure = "Expecting empty but was: .127")
     void partitionedMemberNamesItselfAtItsFirstFailedLink() throws IOException {
         openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 700);
         ServerSocket partitionedPeer = closeLater(new ServerSocket(0, 50, LOOPBACK));
@@ -195,7 +195,7 @@ final class PipelineFailureTest extends DataTransferTestBase {
     @ExpectedToFail(
             value =
                     "An idle Java stream with a socket timeout above 330 s can lose its lease when a member is declared lost",
-            withExceptions = AssertionError.class)
+            failure = "could not find the following elements: .11L")
     void reportsWrittenBlockBetweenTheHeartbeatsOfAClientWithALongTimeout() throws IOException {
         openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 700);
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 class ThreadWatchdogTest {
     private final List<Runnable> probes = new ArrayList<>();
@@ -29,7 +29,7 @@ class ThreadWatchdogTest {
     @ExpectedToFail(
             value =
                     "On saturated processors, a server hands over because one of its threads got no processor time for the election timeout",
-            withExceptions = AssertionError.class)
+            failure = "containing value: .apply")
     void reportsNoThreadThatWaitsForAProcessorForOneTimeout() {
         for (int checkCount = 0; checkCount < ThreadWatchdog.CHECKS_PER_TIMEOUT; checkCount++) {
             assertThat(watchdog.checkThreads()).isEmpty();

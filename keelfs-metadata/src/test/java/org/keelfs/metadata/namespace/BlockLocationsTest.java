@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
@@ -20,6 +19,7 @@ import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 class BlockLocationsTest extends NamespaceFixture {
     /** The default of Hadoop's Java client. */
@@ -182,7 +182,7 @@ class BlockLocationsTest extends NamespaceFixture {
     @Test
     @ExpectedToFail(
             value = "While a file's first block is unreported, a JVM's second open of it within 15 s waits for 50 s",
-            withExceptions = AssertionError.class)
+            failure = "failed with RETRIABLE")
     void grantsTwoStreamsOfOneJvmAFileWithoutItsFirstBlock() {
         GetBlockLocations open = prepareOpenWithoutFirstBlock();
         call(open);

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -25,6 +24,7 @@ import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** A stream that has lost its lease, and whose client has reopened the file. */
 class FencedStreamTest extends NamespaceFixture {
@@ -123,7 +123,7 @@ class FencedStreamTest extends NamespaceFixture {
     @ExpectedToFail(
             value =
                     "A fenced Go stream that has no block can take the lease of its client's next stream, whose write then fails",
-            withExceptions = AssertionError.class)
+            failure = "Expecting actual: LocatedBlock")
     void isRefusedWithNeitherABlockNorAFileId() {
         call(new Create("/f", 0644, "go-hdfs-1", true, false, true, 3, BLOCK_SIZE));
         reopenFile("go-hdfs-1");

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -24,6 +23,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The requests of streams that fetch a file of four blocks one block at a time. */
 class PartialStreamsTest extends NamespaceFixture {
@@ -271,7 +271,7 @@ class PartialStreamsTest extends NamespaceFixture {
     @Test
     @ExpectedToFail(
             value = "A stream with a short prefetch size gets EOFException beyond the end of a shortened file",
-            withExceptions = AssertionError.class)
+            failure = "Expecting actual: LocatedBlocks")
     void refusesAStreamsRangeThatItsFileHasLost() {
         open();
         writeFile("/f", 1);

@@ -6,7 +6,6 @@ import static org.keelfs.metadata.api.ErrorKind.SPACE_QUOTA_EXCEEDED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Complete;
@@ -17,6 +16,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 class QuotaTest extends NamespaceFixture {
     @Test
@@ -73,7 +73,7 @@ class QuotaTest extends NamespaceFixture {
     @Test
     @ExpectedToFail(
             value = "A block that grows beyond its file's block size takes its directory over the space quota",
-            withExceptions = AssertionError.class)
+            failure = "Expecting actual: 15360L to be less than or equal to: 6144L")
     void keepsAnOversizedBlockWithinTheSpaceQuota() {
         closeOversizedBlock();
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.AppendResult;
@@ -58,6 +57,7 @@ import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Runs every kind of change in safe mode (P2) and as a retry (I4). */
 class RetriedCallsTest extends NamespaceFixture {
@@ -382,7 +382,7 @@ class RetriedCallsTest extends NamespaceFixture {
     @Test
     @ExpectedToFail(
             value = "Hadoop 3.3's hedging provider runs a change twice if it retries it",
-            withExceptions = AssertionError.class)
+            failure = "expected: 2L but was: 3L")
     void recognizesHedgedRetryUnderANewCallId() {
         Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
         simulation.awaitResult(

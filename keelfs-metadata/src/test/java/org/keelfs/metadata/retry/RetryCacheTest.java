@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.table.HeapTableMemory;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 class RetryCacheTest {
     private static final CallOutcome OUTCOME = new CallOutcome(1, 2, 3, 4);
@@ -127,12 +127,14 @@ class RetryCacheTest {
     @Test
     @ExpectedToFail(
             value = "A retry runs again if 68 million other clients have made changes since its first attempt",
-            withExceptions = AssertionError.class)
+            failure = "recognizes retry after any number of other clients")
     void recognizesRetryAfterAnyNumberOfOtherClients() {
         cache.setCapacity(10);
         IntStream.range(0, 200).forEach(clientId -> cache.putOutcome(createHashedIdentity(clientId, 0), OUTCOME));
 
-        assertThat(cache.mayHaveEvictedMark(createHashedIdentity(0, 0))).isTrue();
+        assertThat(cache.mayHaveEvictedMark(createHashedIdentity(0, 0)))
+                .as("recognizes retry after any number of other clients")
+                .isTrue();
     }
 
     @Test

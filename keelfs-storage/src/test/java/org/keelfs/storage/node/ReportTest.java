@@ -15,7 +15,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.report.ReplicaDigest;
@@ -39,6 +38,7 @@ import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The node's side of heartbeats and reports, against a server that a test drives message by message. */
 class ReportTest {
@@ -219,7 +219,7 @@ class ReportTest {
     @Test
     @ExpectedToFail(
             value = "A node that is down while a server's clock is corrected refuses the earlier tokens",
-            withExceptions = AssertionError.class)
+            failure = "to be close to")
     void acceptsTokensFromBeforeACorrectionThatItMissed() throws IOException {
         long startMillis = storage.node.getTokenClock().wallTimeMillis();
         long wrongMillis = startMillis - Duration.ofDays(1).toMillis();

@@ -44,7 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.ClientConfiguration;
@@ -52,6 +51,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.reference.client.ClientDriver;
 import org.keelfs.reference.client.ClientKind;
 import org.keelfs.reference.client.ClientSession;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.clients.DeltaLake;
 import org.keelfs.test.clients.Rclone;
 
@@ -428,7 +428,7 @@ class OverwriteUnderStreamIT {
     @Test
     @ExpectedToFail(
             value = "After its stream's tokens have expired, a positional read of more than 12 blocks fails once",
-            withExceptions = AssertionError.class)
+            failure = "BlockMissingException")
     void positionalReadOfManyBlocksRenewsItsTokens() throws IOException {
         Path path = new Path("/unchanged-positional");
         try (FileSystem fileSystem = createFileSystem(3)) {

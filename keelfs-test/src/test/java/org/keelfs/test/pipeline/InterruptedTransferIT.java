@@ -31,11 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.PortRange;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.reference.ChildProcess;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.clients.DeltaLake;
 import org.keelfs.test.clients.Rclone;
 
@@ -89,7 +89,7 @@ class InterruptedTransferIT {
     @Test
     @ExpectedToFail(
             value = "A Go write fails when a member of its pipeline is killed",
-            withExceptions = AssertionError.class)
+            failure = "expected: .exit code 0")
     void goWriteSurvivesKilledMember() throws Exception {
         assumeTrue(Rclone.isAvailable(), "rclone is not on PATH");
         ChildProcess writer = startProcess(Rclone.buildCommand(
@@ -117,7 +117,7 @@ class InterruptedTransferIT {
     @Test
     @ExpectedToFail(
             value = "A Rust write fails if a second member is down during its pipeline recovery",
-            withExceptions = AssertionError.class)
+            failure = "expected: .exit code 0")
     void rustWriteSurvivesTwoKilledMembers() throws Exception {
         assumeTrue(DeltaLake.isAvailable(), "deltalake is not installed");
         ChildProcess writer = startRustClient(WRITE_SCRIPT);
@@ -140,7 +140,7 @@ class InterruptedTransferIT {
     }
 
     @Test
-    @ExpectedToFail(value = "A Rust read fails when its storage node is killed", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "A Rust read fails when its storage node is killed", failure = "expected: .exit code 0")
     void rustReadSurvivesKilledNode() throws Exception {
         PausedRead read = startPausedRustRead();
 
@@ -152,7 +152,7 @@ class InterruptedTransferIT {
     @Test
     @ExpectedToFail(
             value = "A Rust read waits for a silent machine although other replicas are available",
-            withExceptions = AssertionError.class)
+            failure = "but was: .running")
     void rustReadLeavesSilentNode() throws Exception {
         assertSucceeds(startPausedRustRead().reader());
     }
@@ -160,7 +160,7 @@ class InterruptedTransferIT {
     @Test
     @ExpectedToFail(
             value = "A gateway that is killed during an upload leaves its ._COPYING_ file",
-            withExceptions = AssertionError.class)
+            failure = "not expected: .*_COPYING_")
     void killedGatewayLeavesNoTemporaryFile() throws Exception {
         int port = closeLater(PortRange.reserve(1)).getFirstPort();
         FileSystem webHdfs =

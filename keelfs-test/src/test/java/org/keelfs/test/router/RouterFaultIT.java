@@ -35,7 +35,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.PortRange;
@@ -47,6 +46,7 @@ import org.keelfs.hdfs.router.Router;
 import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcFrames;
 import org.keelfs.hdfs.rpc.RpcHandshake;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.clients.Rclone;
 
 @Timeout(300)
@@ -140,7 +140,7 @@ class RouterFaultIT {
     @Test
     @ExpectedToFail(
             value = "A slow call fails if its URI spells the host differently from cluster.metadata-servers",
-            withExceptions = AssertionError.class)
+            failure = "The call may still take effect")
     void callToAnotherNameOfTheHostOutlastsTheGeneratedTimeout() {
         URI uri = URI.create("hdfs://localhost:"
                 + NodeSettings.getAddress(cluster.getConfiguration(), "router-0")
@@ -153,7 +153,7 @@ class RouterFaultIT {
     @Test
     @ExpectedToFail(
             value = "A Go client waits for a hung router although the other one serves",
-            withExceptions = AssertionError.class)
+            failure = "go client leaves hung router")
     void goClientLeavesHungRouter() throws Exception {
         assumeTrue(Rclone.isAvailable());
         ProcessBuilder rclone = new ProcessBuilder(Rclone.buildCommand(
@@ -163,7 +163,7 @@ class RouterFaultIT {
             Process process = rclone.start();
             boolean finished = process.waitFor(10, TimeUnit.SECONDS);
             process.destroyForcibly().waitFor();
-            assertThat(finished).isTrue();
+            assertThat(finished).as("go client leaves hung router").isTrue();
         } finally {
             cluster.resume("router-0");
         }

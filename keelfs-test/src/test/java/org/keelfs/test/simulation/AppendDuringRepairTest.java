@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** A block is repaired although a client that adds no pipeline member reopens it more often than a copy takes (P5). */
@@ -50,7 +50,7 @@ class AppendDuringRepairTest {
     @Test
     @ExpectedToFail(
             value = "A block is not repaired while Go keeps appending to it, if one copy takes more than 20 s",
-            withExceptions = AssertionError.class)
+            failure = "expected: 3 but was: 2")
     void repairsAReopenedBlockWhoseCopyTakesLongerThanTheWait() throws IOException {
         ScriptedCluster cluster = startRepair(3);
         appendAndClose(cluster);

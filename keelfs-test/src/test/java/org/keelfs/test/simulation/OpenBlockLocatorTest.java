@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.BlockVersion;
@@ -26,6 +25,7 @@ import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -159,14 +159,16 @@ class OpenBlockLocatorTest {
     @ExpectedToFail(
             value =
                     "An open file is unreadable while its recovery has finalized one member and cannot make a second replica",
-            withExceptions = AssertionError.class)
+            failure = "reads from the only running member during a recovery")
     void readsFromTheOnlyRunningMemberDuringARecovery() throws IOException {
         writeAcknowledgedReplicas(5000, 0, 1, 2);
         stopNodes(1, 2);
         cluster.getStore(cluster.getStorageNode(0)).fenceReplica(blockId, stamp + 1);
         cluster.getStore(cluster.getStorageNode(0)).finalizeRecovery(blockId, stamp + 1, 5000);
 
-        assertThat(locateBlock().nodes()).isNotEmpty();
+        assertThat(locateBlock().nodes())
+                .as("reads from the only running member during a recovery")
+                .isNotEmpty();
     }
 
     @Test
@@ -192,25 +194,29 @@ class OpenBlockLocatorTest {
     @ExpectedToFail(
             value =
                     "A file is unreadable until its recovery after a power loss in the first packet of a Go or Rust append",
-            withExceptions = AssertionError.class)
+            failure = "reads after crash in first packet of append")
     void readsAfterCrashInFirstPacketOfAppend() throws IOException {
         startAppend(GO_CLIENT);
         appendBytes(5000, 0);
         restartNodes(0, 1, 2);
 
-        assertThat(locateBlock().nodes()).isNotEmpty();
+        assertThat(locateBlock().nodes())
+                .as("reads after crash in first packet of append")
+                .isNotEmpty();
     }
 
     @Test
     @ExpectedToFail(
             value = "An unused Go or Rust append is unreadable while one member is down and the others have restarted",
-            withExceptions = AssertionError.class)
+            failure = "reads unused append from two restarted members")
     void readsUnusedAppendFromTwoRestartedMembers() throws IOException {
         startAppend(GO_CLIENT);
         restartNodes(0, 1);
         stopNodes(2);
 
-        assertThat(locateBlock().nodes()).isNotEmpty();
+        assertThat(locateBlock().nodes())
+                .as("reads unused append from two restarted members")
+                .isNotEmpty();
     }
 
     @Test
@@ -452,13 +458,15 @@ class OpenBlockLocatorTest {
     @Test
     @ExpectedToFail(
             value = "An open HBase log is unreadable while one of its members does not answer",
-            withExceptions = AssertionError.class)
+            failure = "reads the block of a fan out writer while one member is silent")
     void readsTheBlockOfAFanOutWriterWhileOneMemberIsSilent() throws IOException {
         markFanOutWriter();
         writeAcknowledgedReplicas(1000, 0, 1, 2);
         cluster.getStorageNode(2).pause();
 
-        assertThat(locateBlock().nodes()).isNotEmpty();
+        assertThat(locateBlock().nodes())
+                .as("reads the block of a fan out writer while one member is silent")
+                .isNotEmpty();
     }
 
     @Test

@@ -10,13 +10,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StatusRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** A Java stream has lost a member, and cannot replace it while the metadata server accepts no change. */
 class PipelineTimeoutOutageTest {
@@ -63,7 +63,7 @@ class PipelineTimeoutOutageTest {
     @Test
     @ExpectedToFail(
             value = "The active server's status waits while the disks of a majority of the journal nodes hang",
-            withExceptions = AssertionError.class)
+            failure = "CompletableFuture.Incomplete")
     void answersTheStatusWhileJournalDisksHang() {
         hangJournalDisks();
         cluster.runSeconds(20);

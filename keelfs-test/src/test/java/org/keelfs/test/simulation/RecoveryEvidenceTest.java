@@ -19,7 +19,6 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.order.proto.Order;
@@ -34,6 +33,7 @@ import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -295,7 +295,7 @@ class RecoveryEvidenceTest {
     @ExpectedToFail(
             value =
                     "The recovery of an unused Go append waits for a dead member if the others had volume outages before the append",
-            withExceptions = AssertionError.class)
+            failure = "closes an unused append on members whose volumes returned before it")
     void closesAnUnusedAppendOnMembersWhoseVolumesReturnedBeforeIt() throws IOException {
         interruptVolumesOfLaterMembers();
         startAppend(GO_CLIENT);
@@ -303,7 +303,9 @@ class RecoveryEvidenceTest {
 
         runRecovery();
 
-        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isTrue();
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file")))
+                .as("closes an unused append on members whose volumes returned before it")
+                .isTrue();
     }
 
     @Test
@@ -716,14 +718,16 @@ class RecoveryEvidenceTest {
     @Test
     @ExpectedToFail(
             value = "The block of an idle stream that can still replace a member is not repaired after one loss",
-            withExceptions = AssertionError.class)
+            failure = "repairs the block of an unused append after one loss")
     void repairsTheBlockOfAnUnusedAppendAfterOneLoss() throws IOException {
         startAppend(ScriptedCluster.WRITER);
 
         failVolumes(0);
         cluster.runSeconds(140);
 
-        assertThat(cluster.getOrders(Order.KindCase.COPY)).isNotEmpty();
+        assertThat(cluster.getOrders(Order.KindCase.COPY))
+                .as("repairs the block of an unused append after one loss")
+                .isNotEmpty();
     }
 
     /** The lost member is cut off only from the metadata servers, so the pipeline still works. */

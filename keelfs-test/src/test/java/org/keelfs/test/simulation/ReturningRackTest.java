@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The simulator charges no processor time, so this test shows the cause of the slow calls, and not their latency. */
 class ReturningRackTest {
@@ -24,7 +24,7 @@ class ReturningRackTest {
     @ExpectedToFail(
             value =
                     "With three racks, each block that is written during a rack's short absence is copied, and one replica deleted",
-            withExceptions = AssertionError.class)
+            failure = "Expected size: 0 but was: 1 .* copy ")
     void copiesNothingAfterARacksShortAbsence() throws IOException {
         ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
         List.of(0, 3, 6).forEach(index -> cluster.getStorageNode(index).crash());
@@ -41,7 +41,7 @@ class ReturningRackTest {
     @Test
     @ExpectedToFail(
             value = "A server that is serving clients does not pace the full reports of a returning rack",
-            withExceptions = AssertionError.class)
+            failure = "to be less than: 4")
     void finishesFewerFullReportsAtOnceThanItHasProcessors() throws IOException {
         ScriptedCluster cluster = new ScriptedCluster(1, 3 * RACK_SIZE, Map.of());
         for (int index = 0; index < RACK_SIZE; index++) {

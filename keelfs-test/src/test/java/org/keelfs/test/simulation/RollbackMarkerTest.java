@@ -7,10 +7,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The standby's file {@code rolled-back}, which makes its next start discard its marks and its watermark. */
 class RollbackMarkerTest {
@@ -45,7 +45,7 @@ class RollbackMarkerTest {
     @Test
     @ExpectedToFail(
             value = "A metadata server that missed the override of a rollback starts as if its directory were empty",
-            withExceptions = AssertionError.class)
+            failure = "Expecting value to be true but was false")
     void keepsTheWatermarkOfAServerThatMissedTheOverride() throws IOException {
         standby.crash();
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);

@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The simulator charges no processor time, so a delay before each task stands for the wait of a thread without priority. */
 class SmallBlockRepairTest {
@@ -25,7 +25,7 @@ class SmallBlockRepairTest {
     @Test
     @ExpectedToFail(
             value = "Repair of small blocks misses the stated time if the storage nodes' threads wait for a processor",
-            withExceptions = AssertionError.class)
+            failure = "expected: 0L but was")
     void meetsTheDeadlineOfTheStatusOnSaturatedProcessors() throws IOException {
         assertThat(countBlocksShortAtDeadline(Duration.ofMillis(300))).isZero();
     }

@@ -13,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.order.proto.Order;
@@ -24,6 +23,7 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** A new active server repeats no copy of its predecessor (P3), and delays no other repair. */
@@ -59,13 +59,13 @@ class SuccessorRepairTest {
     @Test
     @ExpectedToFail(
             value = "The successor awaits the target of the trimmed copy",
-            withExceptions = AssertionError.class)
+            failure = "Expected size: 2 but was: 1")
     void repairsALaterLossOfABlockWhoseCopyWasTrimmedBeforeItsRecordWasApplied() throws IOException {
         assertRepairAfterTrimmedCopy(/* standbyLags= */ true);
     }
 
     @Test
-    @ExpectedToFail(value = "The early report lowers the witnessed count", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "The early report lowers the witnessed count", failure = "Expected size: 3 but was: 2")
     void makesTheSecondCopyOfABlockWhoseFirstCopyWasReportedBeforeItsRecord() throws IOException {
         cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
         cluster.getStorageNode(8).crash();

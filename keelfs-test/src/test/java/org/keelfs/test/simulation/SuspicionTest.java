@@ -11,13 +11,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Where blocks and readers go when nodes heartbeat but serve badly. Nine nodes in three racks; times are virtual. */
 class SuspicionTest {
@@ -111,7 +111,7 @@ class SuspicionTest {
     @Test
     @ExpectedToFail(
             value = "A server that starts after a storage node has moved suspects it for the probes of its old address",
-            withExceptions = AssertionError.class)
+            failure = "UNREACHABLE")
     void restartedServerIgnoresFailedLinksToAMovedNode() {
         reportStatus(0, DataPathStatus.newBuilder().setIpAddress("10.0.0.1"));
         reportStatus(1, DataPathStatus.newBuilder().addUnreachablePeers("storage-0"));

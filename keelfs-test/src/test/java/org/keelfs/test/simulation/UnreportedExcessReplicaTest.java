@@ -7,8 +7,8 @@ import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaReader;
 
@@ -19,7 +19,7 @@ class UnreportedExcessReplicaTest {
     @Test
     @ExpectedToFail(
             value = "A corrupt replica is replaced although an unreported node has an excess replica",
-            withExceptions = AssertionError.class)
+            failure = "expected: 0L but was: 1L")
     void ordersNoCopyIfTheExcessReplicaIsUnreported() throws IOException {
         long blockId = moveReplicaWithoutTrim();
 

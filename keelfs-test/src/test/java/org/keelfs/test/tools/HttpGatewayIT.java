@@ -61,12 +61,12 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.gateway.HttpGateway;
 import org.keelfs.reference.ChildProcess;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Uses the HTTP gateway with Hadoop's WebHDFS client, plain requests, Python's clients and samtools. */
 class HttpGatewayIT {
@@ -290,7 +290,7 @@ class HttpGatewayIT {
     @Test
     @ExpectedToFail(
             value = "An interrupted fsspec upload replaces the old file by its first part",
-            withExceptions = AssertionError.class)
+            failure = "expected: 1L but was: 0L")
     void uploadInSeveralRequestsKeepsTheOldFileUntilItsEnd() throws Exception {
         Path file = writeOldFile("/user/ana/fsspec/file");
 
@@ -303,7 +303,7 @@ class HttpGatewayIT {
     @Test
     @ExpectedToFail(
             value = "An overwrite through the gateway fails in a directory at its quota",
-            withExceptions = AssertionError.class)
+            failure = "expected: 201 but was: 403")
     void overwritesAFileAtTheNameQuota() throws Exception {
         Path file = writeOldFile("/user/ana/at-quota/file");
         ((DistributedFileSystem) hdfs).setQuota(file.getParent(), 2, Long.MAX_VALUE);

@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.metadata.table.NativeTableMemory;
 import org.keelfs.metadata.table.TableMemory;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 class DirectoryTreeTest {
     @Test
@@ -67,7 +67,7 @@ class DirectoryTreeTest {
     @Test
     @ExpectedToFail(
             value = "At feature version 1, whose records state no file ids, a refilled directory is slow",
-            withExceptions = AssertionError.class)
+            failure = "to be less than: 40")
     void recreatedDirectoryIsBalancedWithoutChosenFileIds() {
         DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
         int root = tree.getInodes().getChildRoot(recreateDirectory(tree, 1000, false));
