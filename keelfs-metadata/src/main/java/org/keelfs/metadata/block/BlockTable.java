@@ -495,6 +495,7 @@ public final class BlockTable implements DurableState {
                 .setBlockCount(blockCount)
                 .setExpectedBlockCount(expectedBlockCount)
                 .addAllLastStamps(stamps.save())
+                .setFirstContinuedIncarnation(stamps.getFirstContinuedIncarnation())
                 .setHistoryDiscarded(stamps.isHistoryDiscarded());
         List<Pipeline> pipelines = new ArrayList<>(pipelinesBySlot.values());
         List<ReplacedBlock> replacedBlocks = new ArrayList<>(replacedBlocksById.values());
@@ -526,6 +527,7 @@ public final class BlockTable implements DurableState {
         blockCount = section.getBlockCount();
         expectedBlockCount = section.getExpectedBlockCount();
         stamps.load(section.getLastStampsList());
+        stamps.setFirstContinuedIncarnation(section.getFirstContinuedIncarnation());
         if (section.getHistoryDiscarded()) {
             stamps.discardHistory();
         }

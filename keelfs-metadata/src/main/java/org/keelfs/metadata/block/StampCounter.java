@@ -20,6 +20,9 @@ public final class StampCounter {
     private volatile long lastStamp;
     private volatile boolean historyDiscarded;
 
+    /** In each earlier incarnation, only the issued stamps continue this history. */
+    private volatile int firstContinuedIncarnation;
+
     StampCounter() {}
 
     /** Returns the incarnation of {@code stamp}, which exceeds {@link #MAX_INCARNATION} if no server can issue it. */
@@ -83,7 +86,29 @@ public final class StampCounter {
      * appended other bytes to a shorter version of a block.
      */
     public boolean continuesThisHistory(long stamp) {
-        return getIncarnation(stamp) == getIncarnation() || isOfEndedIncarnation(stamp);
+        return getIncarnation(stamp) < firstContinuedIncarnation
+                ? isIssued(stamp)
+                : getIncarnation(stamp) == getIncarnation() || isOfEndedIncarnation(stamp);
+    }
+
+    /**
+     * Before feature version 3, an append after a restore could keep its block's stamp, so a discarded replica with a later stamp can
+     * have other bytes. This makes {@link #continuesThisHistory} false for those stamps. Called when feature version 4 starts.
+     *
+     * @param lastRestoreAtVersion3 whether the current incarnation began at feature version 3; that of earlier ones is not recorded
+     */
+    public void excludeDivergentIncarnations(boolean lastRestoreAtVersion3) {
+        firstContinuedIncarnation = lastRestoreAtVersion3
+                ? getIncarnation(Arrays.stream(finalStamps).max().orElse(0))
+                : getIncarnation();
+    }
+
+    int getFirstContinuedIncarnation() {
+        return firstContinuedIncarnation;
+    }
+
+    void setFirstContinuedIncarnation(int incarnation) {
+        firstContinuedIncarnation = incarnation;
     }
 
     /** Ends the current incarnation at its last stamp. */

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.restore;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +77,11 @@ record SealRule(long committedStamp, long savedLength, long recordedLength, int 
         long intactMemberCount = candidates.stream()
                 .filter(candidate -> candidate.member() && candidate.stamp() >= committedStamp)
                 .count();
-        return isComplete || intactMemberCount >= Math.min(2, memberCount) || unseenReason == null
-                ? null
-                : "it was open at the backup, " + length + " of its bytes are known, and " + unseenReason;
+        if (isComplete || intactMemberCount >= Math.min(unseenReason == null ? 1 : 2, memberCount)) {
+            return null;
+        }
+        // A block whose writer never reached a node looks like one whose replicas have expired.
+        return "it was open at the backup, " + length + " of its bytes are known, and "
+                + requireNonNullElse(unseenReason, "no pipeline member has a replica, in its trash either");
     }
 }

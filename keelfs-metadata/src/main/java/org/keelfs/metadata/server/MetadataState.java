@@ -84,6 +84,12 @@ public record MetadataState(
             }
             case BALANCER -> balancer.apply(record.getBalancer());
             case FEATURE_VERSION -> {
+                if (record.getFeatureVersion() >= FeatureVersion.SEALED_BLOCKS
+                        && !features.getVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
+                    // An override sets the offset from feature version 3 on.
+                    blocks.getStampCounter()
+                            .excludeDivergentIncarnations(namespace.getInodes().getFileIdOffset() != 0);
+                }
                 features.apply(record.getFeatureVersion());
                 if (blocks.getStampCounter().getIncarnation() > 0) {
                     markRestoredLeases(this::wasOpenAtBackup);

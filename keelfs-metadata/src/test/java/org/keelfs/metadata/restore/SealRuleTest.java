@@ -76,11 +76,22 @@ class SealRuleTest {
     }
 
     @Test
-    void dropsAnUnwrittenBlockOnlyIfNoReplicaCanExist() {
+    void dropsAnUnwrittenBlockOnlyIfAMemberShowsThatItIsEmpty() {
         SealRule rule = new SealRule(10, 0, 0, 3);
+        List<Candidate> candidates = List.of(createMember(0, 10, 0));
 
-        assertThat(rule.decideVersion(List.of(), null)).isEqualTo(new Decision(10, 0, List.of(), null));
+        assertThat(rule.decideVersion(candidates, null)).isEqualTo(new Decision(10, 0, List.of(), null));
+        assertThat(rule.decideVersion(candidates, LOST_VOLUME).lossRisk()).contains(LOST_VOLUME);
+        assertThat(rule.decideVersion(List.of(), null).lossRisk()).contains("no pipeline member");
         assertThat(rule.decideVersion(List.of(), LOST_VOLUME).lossRisk()).contains(LOST_VOLUME);
+    }
+
+    @Test
+    void trustsNoReplicaFromBeforeAnAppendWithoutAMember() {
+        Decision decision = appendedBlock.decideVersion(List.of(createOther(3, 10, 500)), null);
+
+        assertThat(decision.length()).isEqualTo(500);
+        assertThat(decision.lossRisk()).contains("no pipeline member");
     }
 
     private static Candidate createMember(int nodeIndex, long stamp, long length) {

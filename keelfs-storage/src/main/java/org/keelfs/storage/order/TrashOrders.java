@@ -49,6 +49,8 @@ final class TrashOrders {
         if (order.getStartIndex() != 0) {
             return takePage(order.getStartIndex());
         }
+        // A writer of the discarded history needs no metadata server to have its flushes acknowledged.
+        store.stopWriters(order.getEndStamp());
         rejectionRechecker.run();
         return startListing(store.listTrash().stream()
                 .filter(trashed -> trashed.replica().state() != ReplicaState.CORRUPT

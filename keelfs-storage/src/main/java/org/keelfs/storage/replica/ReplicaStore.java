@@ -70,6 +70,9 @@ public interface ReplicaStore extends ReplicaInventory {
     /** Drops every fence, as a restart does. Never blocks. */
     default void dropFences() {}
 
+    /** Stops the writer of each replica with a stamp below {@code endStamp}. Copies go on. */
+    default void stopWriters(long endStamp) throws IOException {}
+
     /**
      * Stops the writer, syncs and verifies the replica, and lists it with its real length. Its stamp and state stay. Repeatable.
      * Fails with CORRUPT if it is damaged.

@@ -269,6 +269,11 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
+    public void stopWriters(long endStamp) throws IOException {
+        catalog.stopWriters(endStamp);
+    }
+
+    @Override
     public Replica sealReplica(long blockId) throws IOException {
         Replica replica;
         try (var _ = catalog.lockBlock(blockId)) {

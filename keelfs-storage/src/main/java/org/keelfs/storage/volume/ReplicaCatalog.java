@@ -399,6 +399,18 @@ final class ReplicaCatalog {
         writers.remove(blockId);
     }
 
+    /** Stops the writer of each listed replica with a stamp below {@code endStamp}. It takes each block's lock. */
+    void stopWriters(long endStamp) throws IOException {
+        for (long blockId : writers.keySet().stream().sorted().toList()) {
+            try (var _ = lockBlock(blockId)) {
+                Replica replica = findReplica(blockId);
+                if (replica != null && replica.generationStamp() < endStamp) {
+                    stopWriter(blockId);
+                }
+            }
+        }
+    }
+
     /** Returns the stamp of the block's fence, or 0. */
     synchronized long getFenceStamp(long blockId) {
         return fenceStamps.getOrDefault(blockId, 0L);

@@ -4,6 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.editlog.EditRecords;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -206,6 +214,52 @@ class RestoreClosedFilesTest extends RestoreFixture {
         assertFile("/file", blockId, BLOCK_LENGTH, 2);
     }
 
+    /** Before feature version 3, a Go append after a restore extended the block under its old stamp. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsNoDiscardedReplicaOfARestoreBeforeFeatureVersion3(boolean restoredAgain) throws IOException {
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
+        long blockId = cluster.writeFile("/file", 1, 0);
+        List<ByteString> overrides = new ArrayList<>(List.of(createOverrideRecord(1, 0)));
+        if (restoredAgain) {
+            overrides.add(createOverrideRecord(2, 1000));
+        }
+        createBackup().restoreJournal(cluster.nodes, overrides);
+        try (ReplicaWriter writer = cluster.writeReplica(getNode(1), new BlockVersion(blockId, 1000, 0), 0)) {
+            ScriptedCluster.writeBytes(writer, blockId + 1, 2 * BLOCK_LENGTH);
+            writer.finalizeReplica();
+        }
+        cluster.runSeconds(10);
+
+        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        cluster.runSeconds(5);
+        assertFile("/file", blockId, BLOCK_LENGTH, 1);
+
+        SimulatedBackup finalizedBackup = createBackup();
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.restartServers();
+        cluster.runSeconds(10);
+        assertFile("/file", blockId, BLOCK_LENGTH, 1);
+
+        restoreBackup(finalizedBackup);
+        assertFile("/file", blockId, BLOCK_LENGTH, 1);
+    }
+
+    @Test
+    void acceptsTheAppendedReplicasOfARestoreOfFeatureVersion3() throws IOException {
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
+        long blockId = cluster.writeFile("/file", 3);
+        SimulatedBackup backup = createBackup();
+        appendToFile("/file", JAVA_CLIENT);
+        backup.restoreJournal(cluster.nodes, List.of(createOverrideRecord(1, 1000)));
+        cluster.runSeconds(10);
+
+        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        awaitSafeModeEnd();
+
+        assertFile("/file", blockId, BLOCK_LENGTH, 3);
+    }
+
     @Test
     void refusesToOverrideARollbackBeforeFinalization() throws IOException {
         cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
@@ -227,6 +281,16 @@ class RestoreClosedFilesTest extends RestoreFixture {
         cluster.runSeconds(20);
 
         assertThat(cluster.getOrders(Order.KindCase.LIST_TRASH)).isEmpty();
+    }
+
+    /** Returns the override of an earlier release, whose {@code fileIdOffset} is 0 before feature version 3. */
+    private static ByteString createOverrideRecord(int incarnation, int fileIdOffset) {
+        EditRecord.Builder override = EditRecord.newBuilder();
+        override.getSafeModeBuilder()
+                .getRollbackOverrideBuilder()
+                .setIncarnation(incarnation)
+                .setFileIdOffset(fileIdOffset);
+        return EditRecords.buildRecord(override, 0).toByteString();
     }
 
     private void appendZeros(String path, String clientName) throws IOException, ClientException {

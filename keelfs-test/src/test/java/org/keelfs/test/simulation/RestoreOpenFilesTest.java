@@ -68,7 +68,8 @@ class RestoreOpenFilesTest extends RestoreFixture {
     void closesAnUnusedAppendAndFilesWithoutBytes(String clientName) throws IOException {
         long blockId = cluster.writeFile("/file", 3);
         cluster.call(new ClientRequest.Append("/file", clientName, false));
-        cluster.createFile("/unwritten", 3);
+        BlockVersion unwrittenBlock = cluster.createFile("/unwritten", 3).block();
+        cluster.writeReplica(getNode(0), unwrittenBlock, 0).sync();
         cluster.call(new ClientRequest.Create("/empty", 0644, clientName, true, false, true, 3, 1 << 20));
 
         restoreBackup(createBackup());
@@ -76,6 +77,41 @@ class RestoreOpenFilesTest extends RestoreFixture {
         assertFile("/file", blockId, BLOCK_LENGTH, 3);
         cluster.assertClosedWithLength("/unwritten", 0);
         cluster.assertClosedWithLength("/empty", 0);
+    }
+
+    /** Go and Rust record no length, so only a replica shows whether the block had synced bytes. */
+    @Test
+    void closesABlockWhoseReplicasHaveLeftTheTrashOnlyAfterDeclareLost() throws IOException {
+        OpenFile file = cluster.createFile("/open", 1, 0);
+        long blockId = file.block().blockId();
+        cluster.writeReplica(getNode(0), file.block(), 700).finalizeReplica();
+        SimulatedBackup backup = createBackup();
+        getNode(0).crash();
+        getNode(0).getDisk().delete(cluster.getReplicaFile(getNode(0), blockId));
+        cluster.nodes.startStoppedNodes();
+
+        restoreBackup(backup);
+        cluster.runSeconds(15);
+
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
+        assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("no pipeline member has a replica");
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(15);
+        cluster.assertClosedWithLength("/open", 0);
+    }
+
+    /** Its flushes involve no metadata server, and would be acknowledged although no file has their bytes. */
+    @Test
+    void stopsAWriterThatStartedAfterTheBackup() throws IOException {
+        SimulatedBackup backup = createBackup();
+        BlockVersion block = cluster.createFile("/later", 1, 0).block();
+        ReplicaWriter writer = cluster.writeReplica(getNode(0), block, 700);
+
+        restoreBackup(backup);
+
+        assertThatThrownBy(() -> ScriptedCluster.writeBytes(writer, block.blockId(), 800))
+                .hasMessageContaining("stopped");
+        assertThat(cluster.findHolders(block.blockId())).hasSize(1);
     }
 
     @Test
