@@ -48,4 +48,4 @@ The reproductions of a second restore pass unchanged; their calls of the removed
 backups on two branches returned the right bytes to Hadoop's client, and one of them to rclone.
 
 Not tested: a large trash or many open files on real processes, Rust's client, and a restore that an earlier release's own program began. The restore scenario
-stops one storage node at a time, and injects no disk or network fault.
+stops one storage node at a time, and injects no disk or network fault. [1740](1740-restores-trusted-too-much.md) has those tests.

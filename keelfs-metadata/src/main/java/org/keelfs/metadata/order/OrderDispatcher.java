@@ -25,6 +25,7 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 
@@ -49,7 +50,8 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     /** A fence verifies a replica whose length the server does not know, so each timeout doubles its next one, up to 64 minutes. */
     private static final int MAX_FENCE_DOUBLING_COUNT = 5;
 
-    private record OutstandingOrder(Order order, long deadlineNanos, Consumer<OrderResult> callback) {}
+    /** {@code sessionId} is that of the node's latest heartbeat before the order was sent. */
+    private record OutstandingOrder(Order order, long deadlineNanos, long sessionId, Consumer<OrderResult> callback) {}
 
     private final NodeRuntime runtime;
     private final EventLoop applyLoop;
@@ -166,8 +168,17 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         });
     }
 
+    private static boolean isRestoreOrder(Order order) {
+        return order.hasListTrash() || order.hasRestoreTrash() || order.hasSeal();
+    }
+
+    private long getSessionId(int nodeIndex) {
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+        return heartbeat == null ? 0 : heartbeat.message().getSessionId();
+    }
+
     private long computeTimeoutNanos(Order order) {
-        if (order.hasListTrash() || order.hasRestoreTrash() || order.hasSeal()) {
+        if (isRestoreOrder(order)) {
             return RESTORE_TIMEOUT.toNanos();
         }
         if (order.hasFence()) {
@@ -199,7 +210,9 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
 
         void sendOrder(Order order, Consumer<OrderResult> callback) {
             long deadlineNanos = runtime.getClock().nowNanos() + computeTimeoutNanos(order);
-            ordersBySequenceNumber.put(order.getSequenceNumber(), new OutstandingOrder(order, deadlineNanos, callback));
+            ordersBySequenceNumber.put(
+                    order.getSequenceNumber(),
+                    new OutstandingOrder(order, deadlineNanos, getSessionId(nodeIndex), callback));
             connection.send(order);
         }
 
@@ -207,6 +220,14 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             long nowNanos = runtime.getClock().nowNanos();
             if (liveness.isSilent(nodeIndex)) {
                 onClosed("the node is silent");
+                return;
+            }
+            // A power loss closes no connection, and safe mode would last for RESTORE_TIMEOUT if the node is back
+            // before it is silent.
+            if (ordersBySequenceNumber.values().stream()
+                    .anyMatch(outstanding -> isRestoreOrder(outstanding.order())
+                            && outstanding.sessionId() != getSessionId(nodeIndex))) {
+                onClosed("the node has restarted");
                 return;
             }
             List<Order> overdueOrders = ordersBySequenceNumber.values().stream()

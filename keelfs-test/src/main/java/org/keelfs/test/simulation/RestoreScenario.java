@@ -178,9 +178,42 @@ public final class RestoreScenario implements SeededScenario {
                 SafeModeRequest.newBuilder()
                         .setAction(SafeModeRequest.Action.OVERRIDE_ROLLBACK)
                         .build());
-        disturbRestore();
+        if (random.nextBoolean()) {
+            disturbRestore();
+        } else {
+            injectStorageFaults();
+        }
         startStoppedNodes();
         workload.checkFiles(true);
+    }
+
+    /** Injects short faults, which can overlap, into the storage nodes while they list their trash and seal their replicas. */
+    private void injectStorageFaults() {
+        List<SimulatedNode> faultyNodes = new ArrayList<>();
+        for (int faultCount = random.nextInt(8); faultCount > 0; faultCount--) {
+            simulation.runFor(Duration.ofMillis(random.nextInt(200)));
+            SimulatedNode node = cluster.storageMachines.get(random.nextInt(cluster.storageMachines.size()));
+            if (!node.isRunning()) {
+                continue;
+            }
+            LOG.info("Injecting a fault into {}", node);
+            switch (random.nextInt(5)) {
+                case 0 -> simulation.getNetwork().isolate(node);
+                case 1 -> simulation.getNetwork().resetConnections(node);
+                case 2 -> node.losePowerAfterDiskOperations(1 + random.nextInt(10));
+                case 3 -> node.getDisk().failOperations(SimulatedCluster.DATA_DIRECTORY);
+                default -> node.crash();
+            }
+            faultyNodes.add(node);
+        }
+        simulation.runFor(Duration.ofSeconds(random.nextInt(15)));
+        simulation.getNetwork().heal();
+        for (SimulatedNode node : faultyNodes) {
+            if (node.isRunning()) {
+                node.crash();
+            }
+            node.getDisk().clearFaults();
+        }
     }
 
     private void disturbRestore() throws ClientException {

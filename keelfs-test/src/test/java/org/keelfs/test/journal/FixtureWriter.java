@@ -3,11 +3,13 @@ package org.keelfs.test.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -20,12 +22,14 @@ public final class FixtureWriter {
     static final org.apache.hadoop.fs.Path LAYERED_ROOT = new org.apache.hadoop.fs.Path("/layered");
     static final org.apache.hadoop.fs.Path LOGGED_ROOT = new org.apache.hadoop.fs.Path("/logged");
     static final org.apache.hadoop.fs.Path REPLACED_FILE = new org.apache.hadoop.fs.Path("/file-0");
+    static final String CHECKPOINTED_SEALED_PATH = "/checkpointed-sealed";
+    static final String LOGGED_SEALED_PATH = "/logged-sealed";
     static final String CHECKPOINTED_SHARED_PATH = "/checkpointed-shared";
     static final String LOGGED_SHARED_PATH = "/logged-shared";
     static final String BACKUP_NAME = "backup";
 
     /** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
-    private static final String RESTORE_EPOCH = "1000";
+    private static final int FIRST_RESTORE_EPOCH = 1000;
 
     private FixtureWriter() {}
 
@@ -35,6 +39,9 @@ public final class FixtureWriter {
         JournalCluster cluster = new JournalCluster(directory.resolve("cluster"));
         try (var nodes = cluster.nodes;
                 FileSystem archive = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
+            // A restore closes every open file, so the files that stay open follow it.
+            restoreSealedFiles(cluster, CHECKPOINTED_SEALED_PATH, directory, FIRST_RESTORE_EPOCH);
+            cluster.runSuccessfully("admin", "discard-history", "--yes", "--reason", "fixture");
             new StoredContents(cluster.fileSystem, CHECKPOINTED_ROOT).write();
             new SharedDirectory(cluster.fileSystem, CHECKPOINTED_SHARED_PATH).write();
             cluster.runSuccessfully("admin", "balancer", "start");
@@ -42,10 +49,11 @@ public final class FixtureWriter {
             // The second checkpoint stores these few changes as a layer.
             new StoredContents(cluster.fileSystem, LAYERED_ROOT).write();
             cluster.runSuccessfully("admin", "checkpoint");
+            assertThat(cluster.writeFiles(1)).isEqualTo(REPLACED_FILE);
+            restoreSealedFiles(cluster, LOGGED_SEALED_PATH, directory, 2 * FIRST_RESTORE_EPOCH);
             new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
             new SharedDirectory(cluster.fileSystem, LOGGED_SHARED_PATH).write();
             cluster.runSuccessfully("admin", "balancer", "stop");
-            restoreAppendedFile(cluster, directory.resolve("earlier-backup").toString());
             cluster.runSuccessfully(
                     "backup", "create", directory.resolve(BACKUP_NAME).toString());
             nodes.stop();
@@ -61,25 +69,32 @@ public final class FixtureWriter {
         Runtime.getRuntime().halt(0);
     }
 
-    /** Logs a restore and its override, which seals the appended block of {@link #REPLACED_FILE}. Earlier releases replaced it. */
-    private static void restoreAppendedFile(JournalCluster cluster, String backup) throws IOException {
-        assertThat(cluster.writeFiles(1)).isEqualTo(REPLACED_FILE);
-        cluster.runSuccessfully("backup", "create", backup);
-        try (var output = cluster.fileSystem.append(REPLACED_FILE)) {
-            output.write(new byte[700]);
+    /** Logs a restore of {@link SealedFiles} in {@code root}. The discarded history appends to every file of {@code cluster}. */
+    private static void restoreSealedFiles(JournalCluster cluster, String root, Path directory, int epoch)
+            throws IOException {
+        String backup = directory.resolve("backup-" + epoch).toString();
+        SealedFiles files = new SealedFiles(cluster.fileSystem, root);
+        try (var _ = files.writeBeforeBackup()) {
+            cluster.runSuccessfully("backup", "create", backup);
+        }
+        for (var file : Iterables.concat(cluster.closedFiles, List.of(files.getAppendedFile()))) {
+            try (var output = cluster.fileSystem.append(file)) {
+                output.write(new byte[700]);
+            }
         }
         cluster.nodes.kill("metadata-0", "metadata-1");
         for (String name : cluster.nodes.getNodeNames(NodeKind.JOURNAL_NODE)) {
             cluster.nodes.replaceDisk(name);
-            cluster.runSuccessfully("backup", "restore", backup, "--name", name, "--epoch", RESTORE_EPOCH);
+            cluster.runSuccessfully("backup", "restore", backup, "--name", name, "--epoch", String.valueOf(epoch));
         }
         cluster.nodes.restart("journal-0", "journal-1", "journal-2", "metadata-0", "metadata-1");
         await().atMost(JournalCluster.TIMEOUT)
                 .ignoreExceptions()
-                .until(() -> cluster.nodes.getAdminClient().getActiveStatus().getFutureReplicas() == 3);
+                .until(() -> cluster.nodes.getAdminClient().getActiveStatus().getAwaitedNodesCount() == 0);
         cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "fixture");
         cluster.nodes.waitUntilWritable();
         cluster.verifyClosedFiles();
+        files.verify();
     }
 
     /** Copies between file systems. */

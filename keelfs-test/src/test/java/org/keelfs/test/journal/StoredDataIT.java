@@ -161,6 +161,10 @@ class StoredDataIT {
                 new SharedDirectory(fileSystem, FixtureWriter.CHECKPOINTED_SHARED_PATH).verify();
                 new SharedDirectory(fileSystem, FixtureWriter.LOGGED_SHARED_PATH).verify();
             }
+            if (fixture.getFileName().toString().compareTo("feature-version-4") >= 0) {
+                new SealedFiles(fileSystem, FixtureWriter.CHECKPOINTED_SEALED_PATH).verify();
+                new SealedFiles(fileSystem, FixtureWriter.LOGGED_SEALED_PATH).verify();
+            }
             if (!FIXTURES_WITHOUT_REPLACED_FILE.contains(fixture.getFileName().toString())) {
                 try (var input = fileSystem.open(FixtureWriter.REPLACED_FILE)) {
                     assertThat(input.readAllBytes())

@@ -4,26 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
-import com.google.protobuf.Empty;
-import org.keelfs.metadata.admin.AdminOperation;
-import org.keelfs.metadata.editlog.EditRecords;
-import org.keelfs.metadata.proto.EditRecord;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.editlog.EditRecords;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.storage.replica.ReplicaWriter;
 
@@ -117,6 +117,23 @@ class RestoreClosedFilesTest extends RestoreFixture {
                 .singleElement()
                 .satisfies(condition -> assertThat(condition.getDetail()).contains("trash"));
         awaitSafeModeEnd();
+        assertFile("/file", blockId, BLOCK_LENGTH, 1);
+    }
+
+    /** The server sees neither a closed connection nor a silent node. */
+    @Test
+    void repeatsTheListingOfANodeThatLostPowerAndReturnedAtOnce() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        SimulatedBackup backup = createBackup();
+        deleteFile("/file");
+        getNode(0).stallWorkerPool("cleanup", Duration.ofMinutes(3));
+        startRestore(backup);
+        cluster.runSeconds(3);
+
+        getNode(0).losePower();
+        cluster.nodes.startStoppedNodes();
+        awaitSafeModeEnd();
+
         assertFile("/file", blockId, BLOCK_LENGTH, 1);
     }
 
