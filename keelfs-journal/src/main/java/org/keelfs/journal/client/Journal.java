@@ -85,6 +85,13 @@ public interface Journal extends AutoCloseable {
     OptionalInt getActiveServerIndex();
 
     /**
+     * Returns an upper bound on the last transaction of {@code epoch} and all earlier epochs, or {@link Long#MAX_VALUE} if this
+     * server has read no later epoch. It is exact for the recent epochs that have ended since the loaded checkpoint. Only feature
+     * version 3 needs it.
+     */
+    long getLastTransactionBound(long epoch);
+
+    /**
      * Returns the newest feature version that the standby {@code peerIndex} supports, as the journal nodes relay it. It is 0
      * unless that server can be elected and its release states the version.
      */

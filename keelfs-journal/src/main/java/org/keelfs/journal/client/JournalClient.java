@@ -155,6 +155,11 @@ public final class JournalClient implements Journal {
     }
 
     @Override
+    public long getLastTransactionBound(long epoch) {
+        return roles.getLastTransactionBound(epoch);
+    }
+
+    @Override
     public void requestEpochAbove(long epoch) {
         journalLoop.execute(() -> roles.requestEpochAbove(epoch));
     }

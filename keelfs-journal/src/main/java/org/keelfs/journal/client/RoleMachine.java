@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a metadata server through its roles, each of which is one inner class. Confined to the journal's event loop, except for
- * {@link #getStatus}, {@link #getRestoreEpoch}, {@link #getPeerVersion}, {@link #hasStandby} and {@link #findImpairment}.
+ * {@link #getStatus}, {@link #getRestoreEpoch}, {@link #getLastTransactionBound},
+ * {@link #getPeerVersion}, {@link #hasStandby} and {@link #findImpairment}.
  */
 final class RoleMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
@@ -161,6 +162,10 @@ final class RoleMachine {
 
     long getRestoreEpoch() {
         return restoreEpoch;
+    }
+
+    long getLastTransactionBound(long epoch) {
+        return tailer.getLastTransactionBound(epoch);
     }
 
     int getPeerVersion(int peerIndex) {

@@ -1,5 +1,8 @@
 package org.keelfs.journal.client;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,12 +26,16 @@ final class Tailer {
     private static final int MAX_UNAPPLIED_RECORD_COUNT = 16 * RECORDS_PER_TASK;
 
     private static final long UNKNOWN_EPOCH = -1;
+    private static final int MAX_EPOCH_COUNT = 256;
 
     private final LogReader reader;
     private final RoleListener listener;
     private final Runnable progressCallback;
     private final Consumer<String> failureCallback;
     private final Queue<Batch> queue = new ArrayDeque<>();
+
+    /** For the latest epochs, the first transaction that was fetched. */
+    private final NavigableMap<Long, Long> firstIdsByEpoch = new ConcurrentSkipListMap<>();
 
     private long queuedBytes;
     private long appliedId;
@@ -60,6 +67,12 @@ final class Tailer {
 
     long getFetchedTransactionId() {
         return fetchedId;
+    }
+
+    /** See {@link Journal#getLastTransactionBound}. Thread-safe. */
+    long getLastTransactionBound(long epoch) {
+        Map.Entry<Long, Long> next = firstIdsByEpoch.higherEntry(epoch);
+        return next == null ? Long.MAX_VALUE : next.getValue() - 1;
     }
 
     /** Returns whether a log in which a batch ends at {@code position} can be the one that was fetched. */
@@ -127,6 +140,12 @@ final class Tailer {
                 failureCallback.accept("the journal continues after " + Positions.format(Positions.getPrevious(batch))
                         + ", but this server has " + Positions.format(Positions.of(fetchedEpoch, fetchedId)));
                 return;
+            }
+            if (batch.getEpoch() != fetchedEpoch) {
+                firstIdsByEpoch.put(batch.getEpoch(), batch.getFirstTransactionId());
+                if (firstIdsByEpoch.size() > MAX_EPOCH_COUNT) {
+                    firstIdsByEpoch.pollFirstEntry();
+                }
             }
             queue.add(batch);
             queuedBytes += batch.getSerializedSize();

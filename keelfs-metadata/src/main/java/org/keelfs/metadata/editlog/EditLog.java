@@ -45,6 +45,11 @@ public interface EditLog {
 
     long getCommittedTransactionId();
 
+    /** Returns an upper bound on the last transaction of {@code epoch} and all earlier epochs, or {@link Long#MAX_VALUE}. */
+    default long getLastTransactionBound(long epoch) {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the random id of this epoch, or 0 if the log is not journaled. */
     default long getEpochId() {
         return 0;

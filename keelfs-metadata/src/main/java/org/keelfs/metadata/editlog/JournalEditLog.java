@@ -112,6 +112,11 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
+    public long getLastTransactionBound(long earlierEpoch) {
+        return journal.getLastTransactionBound(earlierEpoch);
+    }
+
+    @Override
     public long getEpochId() {
         return epochId;
     }

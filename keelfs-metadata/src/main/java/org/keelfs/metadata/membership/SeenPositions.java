@@ -1,5 +1,7 @@
 package org.keelfs.metadata.membership;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,14 +20,17 @@ import org.keelfs.core.report.proto.LogPosition;
  *     needs it
  * @param epochIds the ids under which the nodes know the epoch of {@code overall}
  * @param changesByEpochId the last change that a node holds of each epoch; replaced only when it changes
+ * @param transactionIdsByEpoch the highest transaction seen with each of the latest epochs that have no id, which are those of
+ *     feature version 3; replaced only when it changes
  */
 public record SeenPositions(
         LogPosition overall,
         LogPosition fromOtherEpochs,
         Set<Long> epochIds,
-        Map<Long, ChangePosition> changesByEpochId) {
+        Map<Long, ChangePosition> changesByEpochId,
+ Map<Long, Long> transactionIdsByEpoch) {
     static final SeenPositions NONE =
-            new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Set.of(), Map.of());
+            new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Set.of(), Map.of(), Map.of());
 
     /** An evicted change returns with its node's next heartbeat. */
     private static final int MAX_EPOCH_COUNT = 256;
@@ -40,7 +45,21 @@ public record SeenPositions(
                 ReportProtocols.mergePositions(overall, position),
                 isFromThisEpoch ? fromOtherEpochs : ReportProtocols.mergePositions(fromOtherEpochs, position),
                 known.addEpochId(position),
-                known.addChange(position.getLastChange()));
+                known.addChange(position.getLastChange()),
+                known.addTransactionId(position));
+    }
+
+    private Map<Long, Long> addTransactionId(LogPosition position) {
+        if (position.getEpochId() != 0
+                || position.getCommittedTransactionId() <= transactionIdsByEpoch.getOrDefault(position.getEpoch(), 0L)) {
+            return transactionIdsByEpoch;
+        }
+        NavigableMap<Long, Long> merged = new TreeMap<>(transactionIdsByEpoch);
+        merged.put(position.getEpoch(), position.getCommittedTransactionId());
+        if (merged.size() > MAX_EPOCH_COUNT) {
+            merged.pollFirstEntry();
+        }
+        return Collections.unmodifiableMap(merged);
     }
 
     private Set<Long> addEpochId(LogPosition position) {

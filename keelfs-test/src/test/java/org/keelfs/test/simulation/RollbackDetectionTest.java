@@ -53,9 +53,9 @@ class RollbackDetectionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void holdsSafeModeIfAServerFailsAfterItsFirstCommit(boolean losesElection) {
-        ScriptedCluster cluster = loseTransactions("4", losesElection, 1);
+    @CsvSource({"3, false", "3, true", "4, false", "4, true"})
+    void holdsSafeModeIfAServerFailsAfterItsFirstCommit(String featureVersion, boolean losesElection) {
+        ScriptedCluster cluster = loseTransactions(featureVersion, losesElection, 1);
         startWithoutStorageNodes(cluster);
         SimulatedNode first = cluster.nodes.serverMachines.getFirst();
         cluster.simulation.runUntil(() -> {
