@@ -430,9 +430,13 @@ class RepairProgressTest {
 
         slow.runSeconds(1);
         slow.simulation.runFor(Duration.ofMillis(slow.getStatus().getRepair().getDeadlineMillis()));
-        // The moves to a third rack have begun, and a block has a fourth replica until its move ends.
+        // Each block has had exactly one repair copy. A fourth replica is a rack move's, whose source awaits its deletion.
+        assertThat(slow.getStatus().getCopyOrderCount() - slow.getStatus().getRackMoveCount())
+                .isEqualTo(blockIds.size());
         assertThat(blockIds)
-                .allSatisfy(blockId -> assertThat(slow.findHolders(blockId)).hasSizeBetween(3, 4));
+                .filteredOn(blockId -> slow.findHolders(blockId).size() != 3)
+                .hasSizeLessThanOrEqualTo((int) slow.getStatus().getRackMoveCount())
+                .allMatch(blockId -> slow.findHolders(blockId).size() == 4 && slow.countRacks(blockId) == 3);
         slow.runSeconds(120);
         assertThat(blockIds)
                 .allMatch(blockId -> slow.findHolders(blockId).size() == 3 && slow.countRacks(blockId) == 3);
