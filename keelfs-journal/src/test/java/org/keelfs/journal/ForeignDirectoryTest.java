@@ -276,6 +276,42 @@ class ForeignDirectoryTest {
         assertThat(reasons).singleElement().asString().contains("restored from a backup");
     }
 
+    /** Checkpoints do not name their file system, so the peers would copy a foreign one and drop their own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoints", "log"})
+    void nodeRefusesASubdirectoryOfAnotherNodeDirectory(String name) throws IOException {
+        SimulatedDisk disk = thirdNode.getDisk();
+        Path subdirectory = SimulatedJournal.DIRECTORY.resolve(name);
+        Path foreignDirectory = Path.of("/foreign");
+        thirdNode.crash();
+        disk.restore(createEarlierCluster(2, 100).journalMachines.get(2).getDisk().createSnapshot());
+        disk.rename(SimulatedJournal.DIRECTORY, foreignDirectory);
+        cluster.startJournalNode(2);
+        cluster.runPastTimeouts();
+        thirdNode.crash();
+        disk.rename(subdirectory, Path.of("/covered"));
+        disk.rename(foreignDirectory.resolve(name), subdirectory);
+        List<Path> changedPaths = new ArrayList<>();
+        disk.setChangeListener(changedPaths::add);
+
+        assertThatThrownBy(() -> cluster.startJournalNode(2)).hasMessageContaining(subdirectory + " does not belong to");
+
+        assertThat(changedPaths).noneMatch(path -> path.startsWith(subdirectory));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoints", "log"})
+    void nodeReplacesADamagedOwnerFile(String name) throws IOException {
+        Path file = SimulatedJournal.DIRECTORY.resolve(name, "owner");
+        byte[] contents = thirdNode.getDisk().readAllBytes(file);
+        thirdNode.crash();
+        thirdNode.getDisk().corrupt(file, contents.length - 1);
+
+        cluster.startJournalNode(2);
+
+        assertThat(thirdNode.getDisk().readAllBytes(file)).isEqualTo(contents);
+    }
+
     @Test
     void refusesRestoreEpochInNanoseconds() {
         cluster.journalMachines.get(0).crash();

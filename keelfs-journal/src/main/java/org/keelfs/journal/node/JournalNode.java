@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
-import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.NodeAddress;
@@ -63,15 +62,16 @@ public final class JournalNode implements AutoCloseable {
         StoredNodeState.Builder storedState = LogReplica.addProcessId(runtime, loadedState.toBuilder());
         // The next step needs free space.
         if (runtime.getDisk().exists(directory.getCheckpointDirectory())) {
-            checkpointDisk = holdSubdirectory(runtime.getDisk(), directory.getCheckpointDirectory());
+            checkpointDisk = directory.holdSubdirectory(directory.getCheckpointDirectory(), storedState);
             CheckpointDirectory.open(checkpointDisk, directory.getCheckpointDirectory())
                     .removeAbandonedChunks();
             directory.getStateFile().initialize(storedState.build());
         } else {
             directory.getStateFile().initialize(storedState.build());
-            checkpointDisk = holdSubdirectory(runtime.getDisk(), directory.getCheckpointDirectory());
+            checkpointDisk = directory.holdSubdirectory(directory.getCheckpointDirectory(), storedState);
         }
-        logDisk = holdSubdirectory(runtime.getDisk(), directory.getLogDirectory());
+        logDisk = directory.holdSubdirectory(directory.getLogDirectory(), storedState);
+        directory.writeOwnerFiles(logDisk, checkpointDisk, storedState);
         List<NodeAddress> addresses = configuration.get(ClusterSettings.JOURNAL_NODES);
         NodeAddress address = addresses.get(storedState.getNodeIndex());
         MarkTable marks = new MarkTable(addresses.size());
@@ -188,12 +188,6 @@ public final class JournalNode implements AutoCloseable {
                 replica.flush(() -> {});
             });
         });
-    }
-
-    /** Either subdirectory can be the mount point of a disk of its own. */
-    private static HeldDirectory holdSubdirectory(Disk disk, Path path) throws IOException {
-        disk.createDirectories(path);
-        return disk.holdDirectory(path);
     }
 
     private static void saveTailRemoval(NodeDirectory directory, StoredNodeState.Builder state, boolean isDamaged)

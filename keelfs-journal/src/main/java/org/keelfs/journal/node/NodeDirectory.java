@@ -1,5 +1,10 @@
 package org.keelfs.journal.node;
 
+import org.keelfs.journal.proto.StoredNodeStateOrBuilder;
+import org.keelfs.core.disk.DamagedFileException;
+import org.keelfs.journal.disk.FileReads;
+import org.keelfs.core.disk.RecordFile;
+import org.keelfs.core.disk.HeldDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +20,12 @@ import org.keelfs.journal.proto.StoredNodeState;
 final class NodeDirectory {
     /** What an empty directory may hold: a lock, a mount point's own entry, an interrupted first write. */
     private static final Set<String> IGNORED_NAMES = Set.of(Disk.LOCK_FILE_NAME, "lost+found", "state.0.tmp");
+
+    /**
+     * The directory and its subdirectories have equal copies of this file, with the random frame salt of the first state. It is
+     * separate from the state, which the previous release can overwrite with another salt after a late mount.
+     */
+    private static final String OWNER_FILE_NAME = "owner";
 
     private final Disk disk;
     private final Path path;
@@ -79,12 +90,59 @@ final class NodeDirectory {
         return state;
     }
 
+    /**
+     * Holds a subdirectory, which can be the mount point of a disk of its own. It creates a missing one, and changes no other.
+     *
+     * @throws IOException if its owner file differs from this directory's
+     */
+    HeldDirectory holdSubdirectory(Path subdirectory, StoredNodeStateOrBuilder state) throws IOException {
+        disk.createDirectories(subdirectory);
+        HeldDirectory held = disk.holdDirectory(subdirectory);
+        Optional<StoredNodeState> owner = readOwner(held, subdirectory);
+        if (owner.isPresent() && owner.get().getFrameSalt() != loadOwner(state).getFrameSalt()) {
+            held.close();
+            throw new IOException(subdirectory + " does not belong to " + path + ", but to another directory of journal-"
+                    + owner.get().getNodeIndex() + " of cluster '" + owner.get().getClusterId()
+                    + "'. Mount this node's own disk there, or an empty one.");
+        }
+        return held;
+    }
+
+    /** Writes the owner files that are missing or damaged. {@code state} must be durable. */
+    void writeOwnerFiles(Disk logDisk, Disk checkpointDisk, StoredNodeStateOrBuilder state) throws IOException {
+        StoredNodeState owner = loadOwner(state);
+        writeOwner(disk, path, owner);
+        writeOwner(logDisk, getLogDirectory(), owner);
+        writeOwner(checkpointDisk, getCheckpointDirectory(), owner);
+    }
+
     void requireEmpty() throws IOException {
         List<String> names = disk.exists(path) ? disk.list(path) : List.of();
         for (String name : names) {
             if (!IGNORED_NAMES.contains(name)) {
                 throw new IOException("journal directory " + path + " is not empty: it contains '" + name + "'");
             }
+        }
+    }
+
+    private StoredNodeState loadOwner(StoredNodeStateOrBuilder state) throws IOException {
+        return readOwner(disk, path).orElse(createState(state.getFrameSalt()).build());
+    }
+
+    private static void writeOwner(Disk held, Path directory, StoredNodeState owner) throws IOException {
+        if (readOwner(held, directory).isEmpty()) {
+            RecordFile.VERSIONED.writeRecord(held, directory.resolve(OWNER_FILE_NAME), owner);
+        }
+    }
+
+    private static Optional<StoredNodeState> readOwner(Disk held, Path directory) throws IOException {
+        Path file = directory.resolve(OWNER_FILE_NAME);
+        try {
+            return held.exists(file)
+                    ? Optional.of(RecordFile.VERSIONED.decode(file, FileReads.readAllBytes(held, file), StoredNodeState.parser()))
+                    : Optional.empty();
+        } catch (DamagedFileException e) {
+            return Optional.empty();
         }
     }
 }
