@@ -284,7 +284,8 @@ class ForeignDirectoryTest {
         Path subdirectory = SimulatedJournal.DIRECTORY.resolve(name);
         Path foreignDirectory = Path.of("/foreign");
         thirdNode.crash();
-        disk.restore(createEarlierCluster(2, 100).journalMachines.get(2).getDisk().createSnapshot());
+        disk.restore(
+                createEarlierCluster(2, 100).journalMachines.get(2).getDisk().createSnapshot());
         disk.rename(SimulatedJournal.DIRECTORY, foreignDirectory);
         cluster.startJournalNode(2);
         cluster.runPastTimeouts();
@@ -294,7 +295,8 @@ class ForeignDirectoryTest {
         List<Path> changedPaths = new ArrayList<>();
         disk.setChangeListener(changedPaths::add);
 
-        assertThatThrownBy(() -> cluster.startJournalNode(2)).hasMessageContaining(subdirectory + " does not belong to");
+        assertThatThrownBy(() -> cluster.startJournalNode(2))
+                .hasMessageContaining(subdirectory + " does not belong to");
 
         assertThat(changedPaths).noneMatch(path -> path.startsWith(subdirectory));
     }

@@ -445,7 +445,7 @@ public final class SimulatedDisk implements Disk {
         return new Entry(getDirectory(path.resolveSibling("")), String.valueOf(path.getFileName()));
     }
 
-    private Directory getDirectory(Path path) throws IOException {
+    Directory getDirectory(Path path) throws IOException {
         return switch (findInode(path)) {
             case null -> throw new NoSuchFileException(path.toString());
             case Directory directory -> directory;

@@ -4,7 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.sim.Inode.Directory;
@@ -14,6 +16,7 @@ final class SimulatedHeldDirectory implements HeldDirectory {
     private final SimulatedDisk disk;
     private final Path root;
     private final Directory inode;
+    private final Map<Path, SimulatedHeldDirectory> subdirectories = new LinkedHashMap<>();
     private boolean closed;
 
     SimulatedHeldDirectory(SimulatedDisk disk, Path root, Directory inode) {
@@ -24,12 +27,20 @@ final class SimulatedHeldDirectory implements HeldDirectory {
 
     @Override
     public boolean isReplaced() {
-        return disk.findInode(root) != inode;
+        return hasMoved() || subdirectories.values().stream().anyMatch(SimulatedHeldDirectory::hasMoved);
     }
 
     @Override
     public HeldDirectory holdDirectory(Path directory) throws IOException {
         return disk.holdDirectory(locatePath(directory));
+    }
+
+    @Override
+    public void holdSubdirectories(List<Path> directories) throws IOException {
+        for (Path directory : directories) {
+            subdirectories.put(
+                    directory, new SimulatedHeldDirectory(disk, directory, disk.getDirectory(locatePath(directory))));
+        }
     }
 
     @Override
@@ -87,6 +98,10 @@ final class SimulatedHeldDirectory implements HeldDirectory {
         closed = true;
     }
 
+    private boolean hasMoved() {
+        return disk.findInode(root) != inode;
+    }
+
     /** Returns where {@code path} of the held directory is now. */
     private Path locatePath(Path path) throws IOException {
         if (!path.startsWith(root)) {
@@ -95,7 +110,11 @@ final class SimulatedHeldDirectory implements HeldDirectory {
         if (closed) {
             throw new IOException("cannot reach " + path + ", because " + root + " has been released");
         }
-        return isReplaced()
+        SimulatedHeldDirectory holder = subdirectories.getOrDefault(path, subdirectories.get(path.getParent()));
+        if (holder != null) {
+            return holder.locatePath(path);
+        }
+        return hasMoved()
                 ? disk.findPath(inode)
                         .orElseThrow(() -> new NoSuchFileException(path.toString()))
                         .resolve(root.relativize(path))

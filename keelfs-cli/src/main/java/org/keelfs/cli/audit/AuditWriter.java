@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import org.keelfs.core.disk.LocalDisk;
+import org.keelfs.core.disk.LocalHeldDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,6 @@ final class AuditWriter {
     /** The queue's position after the entries of {@code unwrittenLines}. */
     private long batchEndPosition;
 
-    private boolean lastLineTerminated;
     private boolean failing;
     private volatile boolean closed;
 
@@ -100,25 +101,35 @@ final class AuditWriter {
         }
     }
 
+    /**
+     * Holds the directory for one batch, so that no mount divides a rotation between two disks. The next batch follows a mount,
+     * and an operator can move or unmount the directory without a restart of the server.
+     */
     private void appendLines() throws IOException {
-        if (!lastLineTerminated) {
-            terminateLastLine();
-            lastLineTerminated = true;
-        }
         if (Files.notExists(file)) {
             MoreFiles.createParentDirectories(file);
-        } else if (unwrittenLines.position() == 0 && Files.size(file) >= Math.max(1, maxBytes / FILE_COUNT)) {
-            rotateFiles();
         }
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        try (LocalHeldDirectory directory = new LocalDisk().holdDirectory(file.resolveSibling("."))) {
+            appendLines(directory.getDescriptorPath().resolve(file.getFileName()));
+        }
+    }
+
+    private void appendLines(Path heldFile) throws IOException {
+        if (unwrittenLines.position() == 0 && Files.exists(heldFile)) {
+            terminateLastLine(heldFile);
+            if (Files.size(heldFile) >= Math.max(1, maxBytes / FILE_COUNT)) {
+                rotateFiles(heldFile);
+            }
+        }
+        try (FileChannel channel = FileChannel.open(heldFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             channel.write(unwrittenLines);
         }
     }
 
     /** A killed process can have written part of a line. Its entry is still queued, and must start a new line. */
-    private void terminateLastLine() throws IOException {
-        if (Files.exists(file) && Files.size(file) > 0) {
-            try (RandomAccessFile log = new RandomAccessFile(file.toFile(), "rw")) {
+    private static void terminateLastLine(Path heldFile) throws IOException {
+        if (Files.size(heldFile) > 0) {
+            try (RandomAccessFile log = new RandomAccessFile(heldFile.toFile(), "rw")) {
                 log.seek(log.length() - 1);
                 if (log.read() != '\n') {
                     log.write('\n');
@@ -128,17 +139,20 @@ final class AuditWriter {
     }
 
     /** Shifts the files up to the first unused number, so that repeating a failed rotation deletes no further file. */
-    private void rotateFiles() throws IOException {
+    private static void rotateFiles(Path heldFile) throws IOException {
         int freeNumber = 1;
-        while (freeNumber < FILE_COUNT - 1 && Files.exists(getRotatedFile(freeNumber))) {
+        while (freeNumber < FILE_COUNT - 1 && Files.exists(getRotatedFile(heldFile, freeNumber))) {
             freeNumber++;
         }
         for (int number = freeNumber; number > 0; number--) {
-            Files.move(getRotatedFile(number - 1), getRotatedFile(number), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(
+                    getRotatedFile(heldFile, number - 1),
+                    getRotatedFile(heldFile, number),
+                    StandardCopyOption.ATOMIC_MOVE);
         }
     }
 
-    private Path getRotatedFile(int number) {
-        return number == 0 ? file : file.resolveSibling(file.getFileName() + "." + number);
+    private static Path getRotatedFile(Path heldFile, int number) {
+        return number == 0 ? heldFile : heldFile.resolveSibling(heldFile.getFileName() + "." + number);
     }
 }

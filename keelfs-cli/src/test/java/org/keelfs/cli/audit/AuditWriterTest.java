@@ -148,6 +148,23 @@ class AuditWriterTest {
     }
 
     @Test
+    void startsANewLineInADirectoryThatHasReplacedItsOwn() throws IOException {
+        Path auditDirectory = directory.resolve("audit");
+        Path file = auditDirectory.resolve("log");
+        AuditWriter writer = createWriter(file, 1 << 20);
+        writer.addEntry(createEntry("/first"));
+        writer.writeEntries();
+        Files.move(auditDirectory, directory.resolve("covered"));
+        Files.createDirectory(auditDirectory);
+        Files.writeString(file, "1970-01");
+
+        writer.addEntry(createEntry("/second"));
+        writer.writeEntries();
+
+        assertThat(file).content().startsWith("1970-01\n1970-01-01 ").hasLineCount(2);
+    }
+
+    @Test
     void keepsEntriesThatWrapAroundTheEndOfTheQueue() throws IOException {
         Path file = directory.resolve("log");
         AuditWriter writer = new AuditWriter(file, 1 << 30, new AuditQueue(ByteBuffer.allocate(251)));

@@ -2,6 +2,8 @@ package org.keelfs.core.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 
 /**
  * A {@link Disk} that is confined to one directory, which it holds by descriptor. Its methods take paths below the one that
@@ -15,4 +17,12 @@ public interface HeldDirectory extends Disk, Closeable {
      * @throws IOException if the held directory itself cannot be examined
      */
     boolean isReplaced() throws IOException;
+
+    /**
+     * Holds the existing {@code directories} too, until {@link #close}. Later calls reach their entries through them, and so
+     * follow no mount at or above them.
+     *
+     * @throws IOException if one of them is on another mount than this directory, which then has not been identified
+     */
+    void holdSubdirectories(List<Path> directories) throws IOException;
 }

@@ -21,8 +21,10 @@ import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.LocalDisk.LocalFile;
 import org.keelfs.core.libc.Descriptors;
 
@@ -42,7 +44,7 @@ public final class LocalHeldDirectory implements HeldDirectory {
     private final int descriptor;
     private final Path descriptorPath;
     private final SecureDirectoryStream<Path> stream;
-    private final List<LocalHeldDirectory> subdirectories = new CopyOnWriteArrayList<>();
+    private final Map<Path, LocalHeldDirectory> subdirectories = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     /** Holds the directory at {@code location} under the name {@code root}. */
@@ -79,7 +81,7 @@ public final class LocalHeldDirectory implements HeldDirectory {
         } catch (FileSystemException e) {
             return true;
         }
-        for (LocalHeldDirectory subdirectory : subdirectories) {
+        for (LocalHeldDirectory subdirectory : subdirectories.values()) {
             if (!subdirectory.closed && subdirectory.isReplaced()) {
                 return true;
             }
@@ -88,17 +90,32 @@ public final class LocalHeldDirectory implements HeldDirectory {
     }
 
     @Override
-    public synchronized HeldDirectory holdDirectory(Path directory) throws IOException {
+    public synchronized LocalHeldDirectory holdDirectory(Path directory) throws IOException {
         LocalHeldDirectory subdirectory =
                 runOperation(directory, path -> new LocalHeldDirectory(directory, descriptorPath.resolve(path)));
-        subdirectories.add(subdirectory);
+        subdirectories.put(directory, subdirectory);
         return subdirectory;
     }
 
     @Override
+    public synchronized void holdSubdirectories(List<Path> directories) throws IOException {
+        List<String> mountId = readMountId();
+        for (Path directory : directories) {
+            LocalHeldDirectory subdirectory = holdDirectory(directory);
+            if (!subdirectory.readMountId().equals(mountId)) {
+                subdirectory.close();
+                throw new IOException(directory + " is on another mount than " + root + "; expected no mount below it");
+            }
+        }
+    }
+
+    @Override
     public DiskFile open(Path file, OpenMode mode) throws IOException {
-        return runOperation(
-                file, path -> new LocalFile(file, openChannel(path, LocalDisk.getOptions(mode)), descriptor, path));
+        LocalHeldDirectory holder = findHolder(file.getParent());
+        return holder.runOperation(
+                file,
+                path -> new LocalFile(
+                        file, holder.openChannel(path, LocalDisk.getOptions(mode)), holder.descriptor, path));
     }
 
     @Override
@@ -118,8 +135,9 @@ public final class LocalHeldDirectory implements HeldDirectory {
 
     @Override
     public List<String> list(Path directory) throws IOException {
-        return runOperation(directory, path -> {
-            try (DirectoryStream<Path> entries = stream.newDirectoryStream(path)) {
+        LocalHeldDirectory holder = findHolder(directory);
+        return holder.runOperation(directory, path -> {
+            try (DirectoryStream<Path> entries = holder.stream.newDirectoryStream(path)) {
                 return LocalDisk.readNames(directory, entries);
             }
         });
@@ -136,8 +154,9 @@ public final class LocalHeldDirectory implements HeldDirectory {
 
     @Override
     public void syncDirectory(Path directory) throws IOException {
-        runOperation(directory, path -> {
-            try (FileChannel channel = openChannel(path, LocalDisk.getOptions(OpenMode.READ))) {
+        LocalHeldDirectory holder = findHolder(directory);
+        holder.runOperation(directory, path -> {
+            try (FileChannel channel = holder.openChannel(path, LocalDisk.getOptions(OpenMode.READ))) {
                 channel.force(true);
             }
             return path;
@@ -146,20 +165,23 @@ public final class LocalHeldDirectory implements HeldDirectory {
 
     @Override
     public void rename(Path source, Path target) throws IOException {
-        runOperation(source, path -> {
-            stream.move(path, stream, toRelativePath(target));
+        LocalHeldDirectory sourceHolder = findHolder(source.getParent());
+        LocalHeldDirectory targetHolder = findHolder(target.getParent());
+        sourceHolder.runOperation(source, path -> {
+            sourceHolder.stream.move(path, targetHolder.stream, targetHolder.toRelativePath(target));
             return path;
         });
     }
 
     @Override
     public boolean delete(Path path) throws IOException {
+        LocalHeldDirectory holder = findHolder(path.getParent());
         try {
-            return runOperation(path, relativePath -> {
+            return holder.runOperation(path, relativePath -> {
                 if (readAttributes(path).isDirectory()) {
-                    stream.deleteDirectory(relativePath);
+                    holder.stream.deleteDirectory(relativePath);
                 } else {
-                    stream.deleteFile(relativePath);
+                    holder.stream.deleteFile(relativePath);
                 }
                 return true;
             });
@@ -188,7 +210,22 @@ public final class LocalHeldDirectory implements HeldDirectory {
             closed = true;
             Descriptors.closeDescriptor(descriptor);
             stream.close();
+            for (LocalHeldDirectory subdirectory : subdirectories.values()) {
+                subdirectory.close();
+            }
         }
+    }
+
+    /** Returns the held subdirectory whose path is {@code directory}, or else this directory. */
+    private LocalHeldDirectory findHolder(@Nullable Path directory) {
+        return directory == null ? this : subdirectories.getOrDefault(directory, this);
+    }
+
+    /** Unlike the device number, the mount id also distinguishes a bind mount of the same file system. */
+    private List<String> readMountId() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/fdinfo/" + descriptor)).stream()
+                .filter(line -> line.startsWith("mnt_id:"))
+                .toList();
     }
 
     private FileChannel openChannel(Path relativePath, Set<? extends OpenOption> options) throws IOException {
@@ -196,9 +233,11 @@ public final class LocalHeldDirectory implements HeldDirectory {
     }
 
     private BasicFileAttributes readAttributes(Path path) throws IOException {
-        return runOperation(
+        LocalHeldDirectory holder = findHolder(path.getParent());
+        return holder.runOperation(
                 path,
-                relativePath -> stream.getFileAttributeView(relativePath, BasicFileAttributeView.class)
+                relativePath -> holder.stream
+                        .getFileAttributeView(relativePath, BasicFileAttributeView.class)
                         .readAttributes());
     }
 

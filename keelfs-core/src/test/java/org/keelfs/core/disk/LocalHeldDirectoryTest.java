@@ -11,6 +11,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,37 @@ class LocalHeldDirectoryTest {
             assertThat(held.isReplaced()).isTrue();
             assertThat(log).isEmptyDirectory();
         }
+    }
+
+    @Test
+    void reachesHeldSubdirectoriesAfterTheirParentIsReplaced() throws IOException {
+        Path blocks = Files.createDirectories(root.resolve("blocks", "0"));
+        Path trash = Files.createDirectory(root.resolve("trash"));
+        held.holdSubdirectories(List.of(blocks, trash));
+        Files.move(root.resolve("blocks"), movedRoot);
+        Files.writeString(Files.createDirectories(blocks).resolve("second"), "other");
+
+        held.replaceFile(blocks.resolve("first"), new byte[1]);
+        held.replaceFile(blocks.resolve("second"), new byte[2]);
+        assertThat(held.list(blocks)).containsExactly("first", "second");
+        assertThat(held.getSize(blocks.resolve("second"))).isEqualTo(2);
+        held.rename(blocks.resolve("first"), trash.resolve("first"));
+        assertThat(held.delete(blocks.resolve("second"))).isTrue();
+
+        assertThat(held.isReplaced()).isTrue();
+        assertThat(trash.resolve("first")).hasSize(1);
+        assertThat(movedRoot.resolve("0")).isEmptyDirectory();
+        assertThat(disk.list(blocks)).containsExactly("second");
+        assertThat(blocks.resolve("second")).hasContent("other");
+    }
+
+    @Test
+    void refusesASubdirectoryOnAnotherMount() throws IOException {
+        Path link = Files.createSymbolicLink(root.resolve("blocks"), Path.of("/proc"));
+
+        assertThatIOException()
+                .isThrownBy(() -> held.holdSubdirectories(List.of(link)))
+                .withMessageContaining(link + " is on another mount");
     }
 
     @Test

@@ -1,13 +1,13 @@
 package org.keelfs.journal.client;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Position;

@@ -1,10 +1,5 @@
 package org.keelfs.journal.node;
 
-import org.keelfs.journal.proto.StoredNodeStateOrBuilder;
-import org.keelfs.core.disk.DamagedFileException;
-import org.keelfs.journal.disk.FileReads;
-import org.keelfs.core.disk.RecordFile;
-import org.keelfs.core.disk.HeldDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,9 +7,14 @@ import java.util.Optional;
 import java.util.Set;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.HeldDirectory;
+import org.keelfs.core.disk.RecordFile;
+import org.keelfs.journal.disk.FileReads;
 import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.proto.StoredNodeStateOrBuilder;
 
 /** The layout and identity of a journal node's data directory. Every method blocks. */
 final class NodeDirectory {
@@ -101,7 +101,8 @@ final class NodeDirectory {
         Optional<StoredNodeState> owner = readOwner(held, subdirectory);
         if (owner.isPresent() && owner.get().getFrameSalt() != loadOwner(state).getFrameSalt()) {
             held.close();
-            throw new IOException(subdirectory + " does not belong to " + path + ", but to another directory of journal-"
+            throw new IOException(subdirectory + " does not belong to " + path
+                    + ", but to another directory of journal-"
                     + owner.get().getNodeIndex() + " of cluster '" + owner.get().getClusterId()
                     + "'. Mount this node's own disk there, or an empty one.");
         }
@@ -139,7 +140,8 @@ final class NodeDirectory {
         Path file = directory.resolve(OWNER_FILE_NAME);
         try {
             return held.exists(file)
-                    ? Optional.of(RecordFile.VERSIONED.decode(file, FileReads.readAllBytes(held, file), StoredNodeState.parser()))
+                    ? Optional.of(RecordFile.VERSIONED.decode(
+                            file, FileReads.readAllBytes(held, file), StoredNodeState.parser()))
                     : Optional.empty();
         } catch (DamagedFileException e) {
             return Optional.empty();

@@ -2,6 +2,7 @@ package org.keelfs.metadata.checkpoint;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.disk.HeldDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,16 +18,22 @@ import org.slf4j.LoggerFactory;
  * A metadata server's local copies of checkpoint chunks, one file per key. Any of them can be missing or damaged: a read
  * verifies the chunk and removes a damaged file. Every method blocks and is thread-safe.
  */
-public final class ChunkCache {
+public final class ChunkCache implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkCache.class);
 
-    private final Disk disk;
+    private final HeldDirectory disk;
     private final Path directory;
 
+    /** Holds the cache's directory, which can be the mount point of a disk of its own. */
     public ChunkCache(Disk disk, Path dataDirectory) throws IOException {
-        this.disk = disk;
         directory = dataDirectory.resolve("checkpoint-cache");
         disk.createDirectories(directory);
+        this.disk = disk.holdDirectory(directory);
+    }
+
+    @Override
+    public void close() throws IOException {
+        disk.close();
     }
 
     boolean contains(String key) throws IOException {
@@ -63,9 +71,10 @@ public final class ChunkCache {
         }
     }
 
+    /** Deletes every other chunk, and no file of another kind (invariant I10). */
     void retainOnly(Set<String> keys) throws IOException {
         for (String key : disk.list(directory)) {
-            if (!keys.contains(key)) {
+            if (!keys.contains(key) && ChunkKeys.isKey(key)) {
                 disk.delete(directory.resolve(key));
             }
         }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,8 +19,13 @@ final class ChunkKeys {
     private static final int HASH_BYTES = 16;
     private static final String TABLE_MARK = "t";
     private static final String COMPRESSION_MARK = "z-";
+    private static final Pattern KEY_PATTERN = Pattern.compile("(t[0-9a-f]{2}-)?(z-)?[0-9a-f]{32}-[0-9a-f]{8}");
 
     private ChunkKeys() {}
+
+    static boolean isKey(String name) {
+        return KEY_PATTERN.matcher(name).matches();
+    }
 
     static String computeKey(int tableIndex, boolean compressed, ByteBuffer contents) {
         String prefix =

@@ -1,13 +1,13 @@
 package org.keelfs.metadata.membership;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.ChangePosition;
 import org.keelfs.core.report.proto.LogPosition;
@@ -28,9 +28,9 @@ public record SeenPositions(
         LogPosition fromOtherEpochs,
         Set<Long> epochIds,
         Map<Long, ChangePosition> changesByEpochId,
- Map<Long, Long> transactionIdsByEpoch) {
-    static final SeenPositions NONE =
-            new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Set.of(), Map.of(), Map.of());
+        Map<Long, Long> transactionIdsByEpoch) {
+    static final SeenPositions NONE = new SeenPositions(
+            LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Set.of(), Map.of(), Map.of());
 
     /** An evicted change returns with its node's next heartbeat. */
     private static final int MAX_EPOCH_COUNT = 256;
@@ -51,7 +51,8 @@ public record SeenPositions(
 
     private Map<Long, Long> addTransactionId(LogPosition position) {
         if (position.getEpochId() != 0
-                || position.getCommittedTransactionId() <= transactionIdsByEpoch.getOrDefault(position.getEpoch(), 0L)) {
+                || position.getCommittedTransactionId()
+                        <= transactionIdsByEpoch.getOrDefault(position.getEpoch(), 0L)) {
             return transactionIdsByEpoch;
         }
         NavigableMap<Long, Long> merged = new TreeMap<>(transactionIdsByEpoch);

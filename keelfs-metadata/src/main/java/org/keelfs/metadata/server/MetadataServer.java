@@ -146,8 +146,8 @@ public final class MetadataServer implements AutoCloseable {
         healthMonitor.close();
         instance.close();
         checkpointClient.close();
-        try {
-            directoryLock.close();
+        try (directoryLock) {
+            chunkCache.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

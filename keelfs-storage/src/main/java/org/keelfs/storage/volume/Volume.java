@@ -109,8 +109,9 @@ final class Volume {
         installed = true;
     }
 
-    /** Fails on a read-only file system, and if another process has the lock. */
+    /** Fails on a read-only file system, if a disk is mounted inside the volume, and if another process has the lock. */
     void lockDirectory() throws IOException {
+        disk.holdSubdirectories(layout.listSubdirectories());
         heldFiles.add(disk.lockDirectory(layout.root()));
         heldFiles.add(monitor.openProbeFile());
     }

@@ -161,6 +161,11 @@ final class VolumeDisk implements HeldDirectory {
     }
 
     @Override
+    public void holdSubdirectories(List<Path> directories) throws IOException {
+        runAction(() -> getHeldRoot().holdSubdirectories(directories));
+    }
+
+    @Override
     public boolean isReplaced() throws IOException {
         return runCall(timedCalls, () -> getHeldRoot().isReplaced());
     }

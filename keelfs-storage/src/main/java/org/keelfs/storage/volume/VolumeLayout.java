@@ -3,6 +3,7 @@ package org.keelfs.storage.volume;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.keelfs.core.BlockId;
 
 /** The paths inside one volume. */
@@ -37,6 +38,12 @@ record VolumeLayout(Path root, List<Path> blockDirectories) {
 
     Path getTrashDirectory() {
         return root.resolve(TRASH_NAME);
+    }
+
+    /** Returns the directories that hold replicas. */
+    List<Path> listSubdirectories() {
+        return Stream.concat(Stream.of(getTrashDirectory()), blockDirectories.stream())
+                .toList();
     }
 
     Path getBlockDirectory(long blockId) {

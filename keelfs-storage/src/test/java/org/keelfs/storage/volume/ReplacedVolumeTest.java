@@ -18,6 +18,20 @@ class ReplacedVolumeTest {
     private static final Path OTHER_DISK = Path.of("/other-disk");
 
     @Test
+    void writesNoReplicaToADirectoryThatHasReplacedItsBlockDirectories() throws IOException {
+        StoreFixture fixture = new StoreFixture(1, 1);
+        Path blocksDirectory = fixture.directories.getFirst().resolve(VolumeLayout.BLOCKS_NAME);
+        VolumeFormatter.format(fixture.node.getRuntime(), StoreFixture.CONFIGURATION, List.of(OTHER_DISK));
+        fixture.disk.rename(blocksDirectory, COVERED);
+        fixture.disk.rename(OTHER_DISK.resolve(VolumeLayout.BLOCKS_NAME), blocksDirectory);
+
+        fixture.writeFinalized(1, 1, CONTENTS);
+
+        assertThat(fixture.disk.findFiles(blocksDirectory)).isEmpty();
+        fixture.simulation.runUntil(() -> fixture.getVolumeStates().contains(VolumeState.FAILED));
+    }
+
+    @Test
     void changesNothingOnAForeignDiskAndKeepsItsOtherVolume() throws IOException {
         StoreFixture fixture = new StoreFixture(1, 2);
         Path path = fixture.directories.getFirst();

@@ -430,7 +430,8 @@ class RepairProgressTest {
 
         slow.runSeconds(1);
         slow.simulation.runFor(Duration.ofMillis(slow.getStatus().getRepair().getDeadlineMillis()));
-        // Each block has had exactly one repair copy. A fourth replica is a rack move's, whose source awaits its deletion.
+        // Each block has had exactly one repair copy. A fourth replica is a rack move's, whose source awaits its
+        // deletion.
         assertThat(slow.getStatus().getCopyOrderCount() - slow.getStatus().getRackMoveCount())
                 .isEqualTo(blockIds.size());
         assertThat(blockIds)
