@@ -38,4 +38,4 @@ first write. Such a write leaves the padding or an intact header in its first se
 **Tested:** The original reproduction passed 3 of 3 runs. Bind mounts before, at four moments during and after a start, lazy unmounts, and a foreign disk over the running
 node left every unidentified disk unchanged, for a journal directory, its two subdirectories, a server's directory and a volume. The foreign disk was not tried on the subdirectories.
 
-**Not tested:** End-to-end throughput, NFS, and systemd itself. A mount over a server's `checkpoint-cache` or `audit`, or inside a volume, is followed by path.
+**Not tested:** End-to-end throughput, NFS, and systemd itself. Mounts inside these directories are the subject of 1720.

@@ -18,7 +18,7 @@ The nodes still fence by the old journal's epochs. A server that sees a higher o
 **Deleted:** The ends of epochs in `Tailer` and their path through four interfaces, and at version 4 the journaled announcement limit.
 
 **Wrong guess:** That version 3 could do without that limit. One node that had missed the loss then hid it without any failover, so the limit stays in `Version3Rollback`.
-Without the ends of epochs, version 3 misses a rollback if a server fails right after its first commit. That test now runs at version 4.
+Without the ends of epochs, version 3 misses a rollback if a server fails right after its first commit. They were restored for that version (1721).
 
 **Limits:** The table has 4,096 epochs with a change, and an older position is taken on trust. A lost roster record is no longer a rollback. `RollbackMarker` stays, because a
 server's marks of the old journal would still make the intact nodes look old.
