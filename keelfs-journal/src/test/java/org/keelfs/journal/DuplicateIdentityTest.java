@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.RecordFile;
@@ -26,6 +25,7 @@ import org.keelfs.journal.proto.Watermark;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** A second process runs under the name of a journal node or a metadata server, at another address. */
 class DuplicateIdentityTest {
@@ -328,7 +328,7 @@ class DuplicateIdentityTest {
     @Test
     @ExpectedToFail(
             value = "A node with a new disk takes a predecessor that only a returning server knows for a copy",
-            withExceptions = AssertionError.class)
+            failure = "Expecting value to be true but was false")
     void returningServerThatNamesAProcessOfAReplacedDiskIsElectedByTwoNodes() {
         cluster.runPastTimeouts();
         servers.get(0).crash();

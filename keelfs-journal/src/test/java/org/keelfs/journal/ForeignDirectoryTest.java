@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.checkpoint.Checkpoint;
@@ -25,6 +24,7 @@ import org.keelfs.journal.proto.StoredNodeState;
 import org.keelfs.journal.proto.Watermark;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** A node starts on a directory of an earlier file system with the same cluster id. An id of 0 is one before version 3. */
 class ForeignDirectoryTest {
@@ -54,7 +54,7 @@ class ForeignDirectoryTest {
     @Test
     @ExpectedToFail(
             value = "Before finalization, one journal directory of another file system replaces the majority's log",
-            withExceptions = AssertionError.class)
+            failure = "checkpoint of journal-0")
     void majorityKeepsItsLogBesideAForeignDirectoryBeforeFinalization() {
         SimulatedJournal unfinalized = startCluster(0);
         unfinalized.writeRecords(20);

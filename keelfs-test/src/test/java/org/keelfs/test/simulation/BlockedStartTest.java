@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.metadata.admin.AdminOperation;
@@ -28,6 +27,7 @@ import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerInstance;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Starts that cannot succeed until an operator acts. */
 class BlockedStartTest {
@@ -140,7 +140,7 @@ class BlockedStartTest {
     @ExpectedToFail(
             value =
                     "No checkpoint is written while every metadata server's disk is full, so the journal is not trimmed",
-            withExceptions = AssertionError.class)
+            failure = "No space left on device")
     void writesACheckpointWhileEveryServerDiskIsFull() {
         createDirectory("/directory");
         cluster.nodes.serverMachines.forEach(

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.report.ReportProtocols;
@@ -28,6 +27,7 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
@@ -233,7 +233,7 @@ class RepairProgressTest {
     @ExpectedToFail(
             value =
                     "After a restart, the decommission of a block that was copied before waits for an unrelated absent node",
-            withExceptions = AssertionError.class)
+            failure = "expected: DECOMMISSIONED but was: DRAINING")
     void decommissionsTheHolderOfARepairedBlockWhileAnotherNodeIsUnreported() throws IOException {
         long blockId = writeFiles(1).getFirst();
         cluster.killAndDeclareLost(cluster.getStorageNode(0));
@@ -351,7 +351,7 @@ class RepairProgressTest {
     @Test
     @ExpectedToFail(
             value = "After a restart, a repair waits until an unrelated absent node returns or is declared lost",
-            withExceptions = AssertionError.class)
+            failure = "Expected size: 3 but was: 2")
     void repairsALossFromBeforeARestartWhileAnotherNodeIsUnreported() throws IOException {
         long blockId = writeFiles(1).getFirst();
         cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
