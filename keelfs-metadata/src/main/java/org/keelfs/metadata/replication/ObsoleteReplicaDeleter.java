@@ -3,11 +3,14 @@ package org.keelfs.metadata.replication;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.DeleteOrder;
@@ -41,6 +44,7 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
 
     private final ClusterView cluster;
     private final OrderSender orders;
+    private final LongConsumer corruptBlockListener;
     private final BitSet busyNodes = new BitSet();
     private Cancellable timer;
     private boolean closed;
@@ -57,7 +61,9 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
     private volatile long obsoleteReplicaCount;
     private volatile long corruptBlockCount;
 
-    ObsoleteReplicaDeleter(ClusterView cluster, OrderSender orders) {
+    /** {@code corruptBlockListener} gets each block in which a pass has found a corrupt replica and no current one. */
+    ObsoleteReplicaDeleter(ClusterView cluster, OrderSender orders, LongConsumer corruptBlockListener) {
+        this.corruptBlockListener = corruptBlockListener;
         this.cluster = cluster;
         this.orders = orders;
         rotationNanos = cluster.nowNanos();
@@ -90,14 +96,15 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
                 .filter(cluster::isVolumeStreaming)
                 .forEach(streamingVolumes::set);
         cluster.runtime().getWorkerPool("obsolete-replicas", 1).execute(() -> {
-            Int2ObjectMap<DeleteOrder.Builder> ordersByNode = collectOrders(skippedNodes, streamingVolumes);
+            LongList corruptBlockIds = new LongArrayList();
+            Int2ObjectMap<DeleteOrder.Builder> ordersByNode = collectOrders(skippedNodes, streamingVolumes, corruptBlockIds);
             boolean hasBacklog = (nextSlot != 0 && !ordersByNode.isEmpty())
                     || ordersByNode.values().stream().anyMatch(ObsoleteReplicaDeleter::isFull);
-            cluster.applyLoop().execute(() -> finishPass(ordersByNode, hasBacklog));
+            cluster.applyLoop().execute(() -> finishPass(ordersByNode, corruptBlockIds, hasBacklog));
         });
     }
 
-    private Int2ObjectMap<DeleteOrder.Builder> collectOrders(BitSet skippedNodes, BitSet streamingVolumes) {
+    private Int2ObjectMap<DeleteOrder.Builder> collectOrders(BitSet skippedNodes, BitSet streamingVolumes, LongList corruptBlockIds) {
         if (cluster.nowNanos() - rotationNanos > REORDER_INTERVAL_NANOS
                 || recentlyOrdered.size() > MAX_RECENT_ORDER_COUNT) {
             rotationNanos = cluster.nowNanos();
@@ -109,9 +116,13 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
         int slotCount = cluster.locations().getIrregularSlotLimit();
         int slot = cluster.locations().findIrregularSlot(nextSlot, slotCount);
         for (int visitedCount = 0; slot >= 0 && visitedCount < MAX_SLOTS_PER_PASS; visitedCount++) {
-            boolean hasCorruptReplica = false;
+            long corruptBlockId = 0;
+boolean hasCurrentReplica = false;
             for (ClassifiedReplica classified : cluster.locations().getReplicasAt(slot)) {
-                hasCorruptReplica |= classified.verdict() == Verdict.CORRUPT;
+                if (classified.verdict() == Verdict.CORRUPT) {
+corruptBlockId = classified.replica().blockId();
+}
+hasCurrentReplica |= classified.verdict() == Verdict.CURRENT;
                 visitedObsoleteCount += classified.verdict() == Verdict.OBSOLETE ? 1 : 0;
                 if (classified.verdict() == Verdict.OBSOLETE
                         && !skippedNodes.get(classified.nodeIndex())
@@ -120,7 +131,10 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
                     addToOrder(classified, ordersByNode);
                 }
             }
-            visitedCorruptCount += hasCorruptReplica ? 1 : 0;
+            visitedCorruptCount += corruptBlockId != 0 ? 1 : 0;
+if (corruptBlockId != 0 && !hasCurrentReplica) {
+corruptBlockIds.add(corruptBlockId);
+}
             slot = cluster.locations().findIrregularSlot(slot + 1, slotCount);
         }
         if (slot < 0) {
@@ -148,10 +162,11 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
         }
     }
 
-    private void finishPass(Int2ObjectMap<DeleteOrder.Builder> ordersByNode, boolean hasBacklog) {
+    private void finishPass(Int2ObjectMap<DeleteOrder.Builder> ordersByNode, LongList corruptBlockIds, boolean hasBacklog) {
         if (closed) {
             return;
         }
+        corruptBlockIds.forEach(corruptBlockListener);
         boolean isWorking = hasBacklog || !busyNodes.isEmpty();
         sendOrders(ordersByNode.int2ObjectEntrySet().iterator(), isWorking ? BACKLOG_INTERVAL : IDLE_INTERVAL);
     }

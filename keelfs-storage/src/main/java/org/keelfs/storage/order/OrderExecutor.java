@@ -225,11 +225,22 @@ public final class OrderExecutor {
     private OrderResult finalizeReplica(FinalizeOrder order) throws IOException {
         ReplicaVersion replica = order.getReplica();
         if (order.getSalvagesPrefix()) {
-            store.salvageVerifiedPrefix(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
+            long length = replica.getSealed() ? measureSealedPrefix(replica) : replica.getLength();
+store.salvageVerifiedPrefix(replica.getBlockId(), replica.getGenerationStamp(), length);
         } else {
             store.finalizeRecovery(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
         }
         return DONE;
+    }
+
+    /** Returns the length that verifies in the corrupt replica of {@code version}. An older backup may need the bytes after the seal. */
+    private long measureSealedPrefix(ReplicaVersion version) throws IOException {
+        Replica prefix = store.measureVerifiedPrefix(version.getBlockId());
+        if (prefix.generationStamp() != version.getGenerationStamp() || prefix.length() < version.getLength()) {
+            throw new ReplicaException(ReplicaException.Reason.MISMATCH, "expected a verified prefix with generation stamp "
+                + version.getGenerationStamp() + " and at least " + version.getLength() + " bytes, found " + prefix);
+        }
+        return prefix.length();
     }
 
     private OrderResult copyPrefix(CopyPrefixOrder order) throws IOException {

@@ -92,7 +92,7 @@ public interface ReplicaStore extends ReplicaInventory {
 
     /**
      * Replaces the block's corrupt replica, which goes to the trash, by a finalized copy of its verified prefix under {@code
-     * recoveryStamp}. Fails with MISMATCH unless {@link #measureVerifiedPrefix} still finds exactly {@code length} bytes.
+     * recoveryStamp}, which is at least its own. Fails with MISMATCH unless {@link #measureVerifiedPrefix} still finds exactly {@code length} bytes.
      */
     default Replica salvageVerifiedPrefix(long blockId, long recoveryStamp, long length) throws IOException {
         throw new ReplicaException(ReplicaException.Reason.MISMATCH, "Block " + blockId + " has no corrupt replica");

@@ -324,7 +324,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     @Override
     public Replica salvageVerifiedPrefix(long blockId, long recoveryStamp, long length) throws IOException {
         try (VerifiedPrefix prefix = VerifiedPrefix.open(catalog, blockId)) {
-            if (prefix.replica().length() != length || prefix.replica().generationStamp() >= recoveryStamp) {
+            if (prefix.replica().length() != length || prefix.replica().generationStamp() > recoveryStamp) {
                 throw new ReplicaException(
                         Reason.MISMATCH,
                         "The verified prefix " + prefix.replica() + " cannot be recovered to stamp " + recoveryStamp
