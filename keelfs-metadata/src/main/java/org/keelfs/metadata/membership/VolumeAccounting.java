@@ -67,6 +67,12 @@ public final class VolumeAccounting {
         return reportedVolumes.get(volumeIndex) ? ReportState.INTERRUPTED : ReportState.UNREPORTED;
     }
 
+    /** Returns whether the volume's absence or loss is journaled, and it has not reported again. */
+    public boolean isOutOfService(int volumeIndex) {
+        return roster.getVolume(volumeIndex).presence() != RosterVolume.Presence.PRESENT
+                && !streamingVolumes.get(volumeIndex);
+    }
+
     public void setReportState(int volumeIndex, ReportState state) {
         if (state != getReportState(volumeIndex)) {
             reportedVolumes.set(volumeIndex, state != ReportState.UNREPORTED);

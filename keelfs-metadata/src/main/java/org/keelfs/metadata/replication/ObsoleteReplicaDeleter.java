@@ -97,14 +97,16 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
                 .forEach(streamingVolumes::set);
         cluster.runtime().getWorkerPool("obsolete-replicas", 1).execute(() -> {
             LongList corruptBlockIds = new LongArrayList();
-            Int2ObjectMap<DeleteOrder.Builder> ordersByNode = collectOrders(skippedNodes, streamingVolumes, corruptBlockIds);
+            Int2ObjectMap<DeleteOrder.Builder> ordersByNode =
+                    collectOrders(skippedNodes, streamingVolumes, corruptBlockIds);
             boolean hasBacklog = (nextSlot != 0 && !ordersByNode.isEmpty())
                     || ordersByNode.values().stream().anyMatch(ObsoleteReplicaDeleter::isFull);
             cluster.applyLoop().execute(() -> finishPass(ordersByNode, corruptBlockIds, hasBacklog));
         });
     }
 
-    private Int2ObjectMap<DeleteOrder.Builder> collectOrders(BitSet skippedNodes, BitSet streamingVolumes, LongList corruptBlockIds) {
+    private Int2ObjectMap<DeleteOrder.Builder> collectOrders(
+            BitSet skippedNodes, BitSet streamingVolumes, LongList corruptBlockIds) {
         if (cluster.nowNanos() - rotationNanos > REORDER_INTERVAL_NANOS
                 || recentlyOrdered.size() > MAX_RECENT_ORDER_COUNT) {
             rotationNanos = cluster.nowNanos();
@@ -117,12 +119,12 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
         int slot = cluster.locations().findIrregularSlot(nextSlot, slotCount);
         for (int visitedCount = 0; slot >= 0 && visitedCount < MAX_SLOTS_PER_PASS; visitedCount++) {
             long corruptBlockId = 0;
-boolean hasCurrentReplica = false;
+            boolean hasCurrentReplica = false;
             for (ClassifiedReplica classified : cluster.locations().getReplicasAt(slot)) {
                 if (classified.verdict() == Verdict.CORRUPT) {
-corruptBlockId = classified.replica().blockId();
-}
-hasCurrentReplica |= classified.verdict() == Verdict.CURRENT;
+                    corruptBlockId = classified.replica().blockId();
+                }
+                hasCurrentReplica |= classified.verdict() == Verdict.CURRENT;
                 visitedObsoleteCount += classified.verdict() == Verdict.OBSOLETE ? 1 : 0;
                 if (classified.verdict() == Verdict.OBSOLETE
                         && !skippedNodes.get(classified.nodeIndex())
@@ -132,9 +134,9 @@ hasCurrentReplica |= classified.verdict() == Verdict.CURRENT;
                 }
             }
             visitedCorruptCount += corruptBlockId != 0 ? 1 : 0;
-if (corruptBlockId != 0 && !hasCurrentReplica) {
-corruptBlockIds.add(corruptBlockId);
-}
+            if (corruptBlockId != 0 && !hasCurrentReplica) {
+                corruptBlockIds.add(corruptBlockId);
+            }
             slot = cluster.locations().findIrregularSlot(slot + 1, slotCount);
         }
         if (slot < 0) {
@@ -162,7 +164,8 @@ corruptBlockIds.add(corruptBlockId);
         }
     }
 
-    private void finishPass(Int2ObjectMap<DeleteOrder.Builder> ordersByNode, LongList corruptBlockIds, boolean hasBacklog) {
+    private void finishPass(
+            Int2ObjectMap<DeleteOrder.Builder> ordersByNode, LongList corruptBlockIds, boolean hasBacklog) {
         if (closed) {
             return;
         }

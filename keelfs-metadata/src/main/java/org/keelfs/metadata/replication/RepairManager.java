@@ -101,7 +101,8 @@ public final class RepairManager implements AutoCloseable {
         scanner = new ReplicationScanner(cluster, evidence);
         pendingReplicaAuditor = new PendingReplicaAuditor(
                 cluster, evidence, orders, queue.getCopies(), queue::enqueueBlock, reportResetter);
-        obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders, new SealedPrefixSalvager(cluster, orders)::salvageBlock);
+        obsoleteReplicaDeleter =
+                new ObsoleteReplicaDeleter(cluster, orders, new SealedPrefixSalvager(cluster, orders)::salvageBlock);
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);
         appendHolds = new AppendHolds(cluster, evidence, queue.getCopies());
         balancer = new Balancer(cluster, evidence, placement, queue, this::isScanOutdated, balancerState, editLog);

@@ -153,6 +153,11 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     }
 
     @Override
+    public boolean isReplicaInService(long blockId, int nodeIndex) {
+        return IntList.of(getCurrentNodes(blockId)).contains(nodeIndex);
+    }
+
+    @Override
     public int countFinalizedReplicas(BlockVersion block) {
         return getCurrentNodes(block.blockId()).length;
     }

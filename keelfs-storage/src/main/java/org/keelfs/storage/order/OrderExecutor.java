@@ -226,7 +226,7 @@ public final class OrderExecutor {
         ReplicaVersion replica = order.getReplica();
         if (order.getSalvagesPrefix()) {
             long length = replica.getSealed() ? measureSealedPrefix(replica) : replica.getLength();
-store.salvageVerifiedPrefix(replica.getBlockId(), replica.getGenerationStamp(), length);
+            store.salvageVerifiedPrefix(replica.getBlockId(), replica.getGenerationStamp(), length);
         } else {
             store.finalizeRecovery(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
         }
@@ -237,8 +237,10 @@ store.salvageVerifiedPrefix(replica.getBlockId(), replica.getGenerationStamp(), 
     private long measureSealedPrefix(ReplicaVersion version) throws IOException {
         Replica prefix = store.measureVerifiedPrefix(version.getBlockId());
         if (prefix.generationStamp() != version.getGenerationStamp() || prefix.length() < version.getLength()) {
-            throw new ReplicaException(ReplicaException.Reason.MISMATCH, "expected a verified prefix with generation stamp "
-                + version.getGenerationStamp() + " and at least " + version.getLength() + " bytes, found " + prefix);
+            throw new ReplicaException(
+                    ReplicaException.Reason.MISMATCH,
+                    "expected a verified prefix with generation stamp " + version.getGenerationStamp()
+                            + " and at least " + version.getLength() + " bytes, found " + prefix);
         }
         return prefix.length();
     }

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 
@@ -39,6 +43,41 @@ class LostPrefixCopyTest {
         assertThat(result).isCompletedExceptionally();
         cluster.assertClosedWithLength("/file", BLOCK_LENGTH);
         cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void sealsTheOriginalBlockAndDeletesTheCopyAfterAFinalization() throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        CompletableFuture<Boolean> result = startTruncate();
+        long copyBlockId = cluster.getOrders(Order.KindCase.COPY_PREFIX)
+                .getLast()
+                .getCopyPrefix()
+                .getTarget()
+                .getBlockId();
+
+        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        assertThat(result).isNotDone();
+        pausedNode.resume();
+        cluster.runSeconds(120);
+
+        assertThat(result).isCompletedWithValue(true);
+        cluster.assertClosedWithLength("/file", BLOCK_LENGTH - 1);
+        assertThat(cluster.findHolders(blockId)).hasSize(2);
+        assertThat(cluster.findHolders(copyBlockId)).isEmpty();
+    }
+
+    @Test
+    void refusesRetryablyUntilRepairReachesARaisedMinimumCount() throws IOException {
+        cluster.writeFile("/file", 1, 0);
+        cluster.getStorageNode(0).setWorkerDelay(Duration.ofSeconds(7), Duration.ofSeconds(8));
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+
+        for (int second = 0; second < 7; second++) {
+            assertThatThrownBy(() -> cluster.call(new ClientRequest.Truncate("/file", 10, "other")))
+                    .rootCause()
+                    .hasFieldOrPropertyWithValue("kind", ErrorKind.RETRIABLE);
+            cluster.runSeconds(1);
+        }
     }
 
     @Test

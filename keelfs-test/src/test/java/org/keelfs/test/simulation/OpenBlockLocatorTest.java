@@ -56,7 +56,9 @@ class OpenBlockLocatorTest {
         writeAcknowledgedReplicas(5000, 1, 2);
 
         assertThat(requestLength(locateBlock())).isEqualTo(5000);
-        assertThatIOException().isThrownBy(() -> requestLength(0, 1000)).withMessageContaining("restarted");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatIOException().isThrownBy(() -> requestLength(0, 1000)).withMessageContaining("restarted");
+        }
     }
 
     @ParameterizedTest

@@ -619,6 +619,33 @@ class RecoveryEvidenceTest {
         cluster.assertReplicas(blockId, 3, 700);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesAHolderWithAnAbsentVolumeOutOfAGoAppend(boolean restartsNode) throws IOException {
+        cluster.finishFile(file, file.members(), 700);
+        cluster.runSeconds(1);
+        SimulatedNode holder = cluster.getStorageNode(2);
+        Path replicaFile = cluster.getReplicaFile(holder, blockId);
+        Path volume = SimulatedCluster.VOLUMES.stream()
+                .filter(replicaFile::startsWith)
+                .findFirst()
+                .orElseThrow();
+        if (restartsNode) {
+            holder.crash();
+            holder.getDisk().erase(volume);
+            cluster.nodes.startNode(holder);
+        } else {
+            holder.getDisk().hangOperations(volume, 1);
+        }
+        cluster.runSeconds(30);
+
+        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false))
+                        .lastBlock()
+                        .nodes())
+                .map(NodeLocation::name)
+                .containsExactlyInAnyOrder("storage-0", "storage-1");
+    }
+
     @Test
     void leavesADeadHolderOutOfAGoAppend() throws IOException {
         cluster.finishFile(file, file.members(), 700);

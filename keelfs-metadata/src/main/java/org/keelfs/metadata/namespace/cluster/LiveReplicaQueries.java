@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.safemode.SafeMode;
@@ -39,6 +40,14 @@ public record LiveReplicaQueries(
     @Override
     public int[] getCurrentNodes(long blockId) {
         return locations.getCurrentNodes(blockId);
+    }
+
+    @Override
+    public boolean isReplicaInService(long blockId, int nodeIndex) {
+        return locations.getReplicas(blockId).stream()
+                .anyMatch(classified -> classified.nodeIndex() == nodeIndex
+                        && classified.verdict() == Verdict.CURRENT
+                        && !accounting.isOutOfService(classified.replica().volumeIndex()));
     }
 
     @Override

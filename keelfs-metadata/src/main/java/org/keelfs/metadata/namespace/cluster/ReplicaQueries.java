@@ -21,6 +21,9 @@ public interface ReplicaQueries {
     /** Returns the nodes with a current replica of a closed block (I7), in a new array. */
     int[] getCurrentNodes(long blockId);
 
+    /** Returns whether the node has a current replica of the block on a volume that is not known to be out of service. */
+    boolean isReplicaInService(long blockId, int nodeIndex);
+
     /** Returns the nodes whose replica of the block a delete order may still remove. */
     IntList getDeletingNodes(long blockId);
 

@@ -194,15 +194,17 @@ public final class OpenFileCalls {
                 lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, inodes.getFileId(file))));
     }
 
-    /** Go cannot drop a member, so it gets no unreachable holder if the others are enough. */
+    /** Go cannot drop a member, so it gets no holder that is unreachable or lacks the replica's volume, if the others are enough. */
     private int[] selectAppendMembers(long blockId, int minReplicaCount, String clientName) throws ClientException {
         int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
+        if (ClientProfile.identifyWriter(clientName).canRecoverPipeline()) {
+            return holders;
+        }
         int[] reachable = Arrays.stream(holders)
-                .filter(node -> !cluster.nodes().isSilent(node))
+                .filter(node ->
+                        !cluster.nodes().isSilent(node) && cluster.replicas().isReplicaInService(blockId, node))
                 .toArray();
-        return !ClientProfile.identifyWriter(clientName).canRecoverPipeline() && reachable.length >= minReplicaCount
-                ? reachable
-                : holders;
+        return reachable.length >= minReplicaCount ? reachable : holders;
     }
 
     /** Derives the id from the call's identity, so that a late retry does not get the id of a later append. */
