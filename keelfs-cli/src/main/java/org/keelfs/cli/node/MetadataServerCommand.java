@@ -113,7 +113,8 @@ public final class MetadataServerCommand extends NodeCommand {
                     groups.setActiveEpoch(state.getEpoch());
                     routers.publishState(state);
                 },
-                routers::publishPosition);
+                routers::publishPosition, routers::requireFeatureVersion);
+server.setRouterVersionSource(routers::getVersionsByAddress);
         StorageSupervision.start(
                 server,
                 new SocketProcessControl(secret, runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));

@@ -32,12 +32,13 @@ final class BooleanChanges {
 
     static void deletePath(Exchange exchange) throws IOException {
         Path path = exchange.path();
-        sendResult(
-                exchange,
-                exchange.fileSystem().delete(path, exchange.parameters().getBoolean("recursive")),
-                () -> path.isRoot()
-                        ? new IOException("Cannot delete the root directory")
-                        : new FileNotFoundException("File does not exist: " + path));
+        boolean deleted = exchange.fileSystem().delete(path, exchange.parameters().getBoolean("recursive"));
+        if (path.isRoot()) {
+            sendResult(exchange, deleted, () -> new IOException("Cannot delete the root directory"));
+        } else {
+            // Here false means that the path was already absent, which is no failure.
+            JsonResponses.sendValue(exchange.response(), "boolean", deleted);
+        }
     }
 
     static void setReplication(Exchange exchange) throws IOException {

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.link;
 
+import org.keelfs.core.version.FeatureVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
@@ -45,6 +46,7 @@ final class RouterLink extends LinkEndpoint {
 
     private boolean helloReceived;
     private boolean established;
+private int supportedVersion;
     /** The address of every session, or null if the router has proved the secret and states them. */
     private @Nullable InetAddress originAddress;
 
@@ -162,7 +164,8 @@ final class RouterLink extends LinkEndpoint {
         } else if (!hello.getOriginAddress().isEmpty()) {
             originAddress = InetAddress.getByAddress(hello.getOriginAddress().toByteArray());
         }
-        String refusal = listener.findRefusalReason(challenge, hello, originAddress);
+        supportedVersion = Math.max(FeatureVersion.OLDEST_RUNNING, hello.getSupportedVersion());
+String refusal = listener.findRefusalReason(challenge, hello, supportedVersion, originAddress);
         if (refusal != null) {
             LOG.warn("Refused a router at {}: {}", channel.remoteAddress(), refusal);
             byte[] text = refusal.getBytes(UTF_8);
@@ -178,7 +181,12 @@ final class RouterLink extends LinkEndpoint {
         }
     }
 
-    private void establish() {
+    int getSupportedVersion() { return supportedVersion; }
+
+/** Returns the IP address of the router's machine. */
+String getRouterAddress() { return (originAddress != null ? originAddress : ((InetSocketAddress) channel.remoteAddress()).getAddress()).getHostAddress(); }
+
+private void establish() {
         established = true;
         listener.addLink(this, channel);
         Future<?> heartbeats =

@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.link;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import com.google.protobuf.ByteString;
@@ -52,6 +54,7 @@ public final class RouterListener implements AutoCloseable {
     private final Channel listener;
     private volatile ServiceState state = ServiceState.getDefaultInstance();
     private volatile long position = NO_POSITION;
+private volatile int featureVersion;
 
     /** Binds {@code address}. {@code configuration} names the servers to which it relays links. */
     public RouterListener(
@@ -93,7 +96,18 @@ public final class RouterListener implements AutoCloseable {
         position = newPosition;
     }
 
-    public int getPort() {
+    /** Refuses the routers that lack {@code version}. One of version 3 redirects Go changes that the next router would run again. */
+public void requireFeatureVersion(int version) {
+ featureVersion = version;
+ links.forEach((link, channel) -> { if (link.getSupportedVersion() < version) { channel.close(); } });
+}
+
+/** Returns the lowest feature version that the linked routers support, by their machines' IP addresses. */
+public Map<String, Integer> getVersionsByAddress() {
+ return links.keySet().stream().collect(Collectors.toMap(RouterLink::getRouterAddress, RouterLink::getSupportedVersion, Math::min, TreeMap::new));
+}
+
+public int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
@@ -134,8 +148,8 @@ public final class RouterListener implements AutoCloseable {
     }
 
     @Nullable
-    String findRefusalReason(LinkChallenge challenge, LinkHello hello, @Nullable InetAddress originAddress) {
-        if (originAddress != null && !trustedNetworks.contains(new InetSocketAddress(originAddress, 0))) {
+    String findRefusalReason(LinkChallenge challenge, LinkHello hello, int supportedVersion, @Nullable InetAddress originAddress) {
+ if (originAddress != null && !trustedNetworks.contains(new InetSocketAddress(originAddress, 0))) {
             return originAddress.getHostAddress() + " is not in " + RpcSettings.TRUSTED_NETWORKS.name();
         }
         if (!hello.getProof().isEmpty()
@@ -144,7 +158,10 @@ public final class RouterListener implements AutoCloseable {
                         LinkEndpoint.computeProof(secret, challenge).toByteArray())) {
             return "the cluster secrets differ";
         }
-        if (hello.hasRelayToServer() && (hello.getRelayToServer() < 0 || hello.getRelayToServer() >= servers.size())) {
+        if (supportedVersion < featureVersion) {
+ return "the router supports only feature version " + supportedVersion + ", but the cluster is at version " + featureVersion + "; upgrade the router";
+}
+if (hello.hasRelayToServer() && (hello.getRelayToServer() < 0 || hello.getRelayToServer() >= servers.size())) {
             return ClusterSettings.METADATA_SERVERS.name() + " has no index " + hello.getRelayToServer();
         }
         return hello.getClusterId().equals(clusterId) ? null : "the router is not in cluster '" + clusterId + "'";

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.router;
 
+import org.keelfs.core.version.FeatureVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -164,7 +165,7 @@ final class ServerLink {
         private void sendHello(LinkChallenge challenge) {
             LinkHello.Builder hello = LinkHello.newBuilder()
                     .setClusterId(spec.configuration().get(ClusterSettings.CLUSTER_ID))
-                    .setThreadIndex(thread.getServerThreadIndex());
+                    .setThreadIndex(thread.getServerThreadIndex()).setSupportedVersion(FeatureVersion.NEWEST);
             if (spec.secret() != null) {
                 hello.setProof(computeProof(spec.secret(), challenge));
             }

@@ -1,8 +1,8 @@
 package org.keelfs.metadata.server;
 
+import org.keelfs.metadata.upgrade.PeerVersions;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.IntUnaryOperator;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.admin.AdminHandlers;
 import org.keelfs.metadata.admin.RepairOperations;
@@ -31,7 +31,7 @@ public final class ActiveServices implements AutoCloseable {
             StandingServices standing,
             EditLog editLog,
             long adoptedTransactionId,
-            IntUnaryOperator peerVersions) {
+            PeerVersions peerVersions) {
         EventLoop applyLoop = context.getApplyLoop();
         snapshots = new StatusSnapshots(state, editLog, applyLoop);
         closeActions.push(snapshots::close);

@@ -1,6 +1,6 @@
 package org.keelfs.metadata.server;
 
-import java.util.function.IntUnaryOperator;
+import org.keelfs.metadata.upgrade.PeerVersions;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.AdminHandlers;
@@ -28,7 +28,7 @@ final class MembershipServices implements AutoCloseable {
             EditLog editLog,
             AdminHandlers adminHandlers,
             long adoptedTransactionId,
-            IntUnaryOperator peerVersions) {
+            PeerVersions peerVersions) {
         NodeRuntime runtime = context.runtime();
         EventLoop applyLoop = context.getApplyLoop();
         Liveness liveness = standing.getLiveness();

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.server;
 
+import java.util.Map;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,6 +52,7 @@ public final class MetadataServer implements AutoCloseable {
     private final ServerOperations operations = new ServerOperations(this);
     private final CheckpointSelector checkpointSelector;
     private ServerInstance instance;
+private volatile Supplier<Map<String, Integer>> routerVersionSource = Map::of;
 
     private MetadataServer(
             ServerContext context,
@@ -104,8 +106,13 @@ public final class MetadataServer implements AutoCloseable {
         return new MetadataServer(context, memoryFactory, clientDisconnector, processAge);
     }
 
-    /** Thread-safe. */
-    public ClientService getClientService() {
+    /** Sets what tells the feature versions of the linked routers, by IP address. Thread-safe. */
+public void setRouterVersionSource(Supplier<Map<String, Integer>> source) { routerVersionSource = source; }
+
+Map<String, Integer> getRouterVersions() { return routerVersionSource.get(); }
+
+/** Thread-safe. */
+public ClientService getClientService() {
         return new ClientService() {
             @Override
             public <R> void submit(CallContext callContext, ClientRequest<R> request, Reply<R> reply) {

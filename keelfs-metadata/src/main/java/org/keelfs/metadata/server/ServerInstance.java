@@ -1,5 +1,6 @@
 package org.keelfs.metadata.server;
 
+import org.keelfs.metadata.upgrade.PeerVersions;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -217,7 +218,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
             editLog.append(FeatureState.createUpgradeRecord(minVersion));
         }
         activeServices = new ActiveServices(
-                context, state, standingServices, editLog, adoptedTransactionId, journal::getPeerVersion);
+                context, state, standingServices, editLog, adoptedTransactionId, new PeerVersions(journal::getPeerVersion, server::getRouterVersions));
         MemberLengths lengths = activeServices.getBlockRecovery().getLengths();
         lengths.getOrders().setVersion3Members(context.version3Members());
         commitGate = new CommitGate(

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.server;
 
+import java.util.function.IntConsumer;
 import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import java.time.Duration;
@@ -33,13 +34,16 @@ public final class ServiceStateWatcher {
     private final MetadataServer server;
     private final Consumer<ServiceState> listener;
     private final LongConsumer positionListener;
+private final IntConsumer versionListener;
+private int lastVersion;
     private ServiceState lastState = ServiceState.getDefaultInstance();
     private long coveredBlockCount;
     private long periodStartNanos;
     private int idlePeriodCount;
 
-    private ServiceStateWatcher(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener) {
-        this.server = server;
+    private ServiceStateWatcher(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener, IntConsumer versionListener) {
+this.server = server;
+this.versionListener = versionListener;
         this.listener = listener;
         this.positionListener = positionListener;
         periodStartNanos = server.getContext().runtime().getClock().nowNanos();
@@ -47,12 +51,13 @@ public final class ServiceStateWatcher {
 
     /**
      * Starts calling the listeners on the apply thread. {@code positionListener} gets each sample of the retry cache's position, or
-     * {@code NO_POSITION}, before {@code listener} gets the state of that sample. Thread-safe.
+     * {@code NO_POSITION}, before {@code listener} gets the state of that sample. {@code versionListener} gets each new feature
+     * version before both. Thread-safe.
      */
-    public static void start(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener) {
-        server.getContext()
+    public static void start(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener, IntConsumer versionListener) {
+server.getContext()
                 .getApplyLoop()
-                .execute(new ServiceStateWatcher(server, listener, positionListener)::sampleState);
+                .execute(new ServiceStateWatcher(server, listener, positionListener, versionListener)::sampleState);
     }
 
     private void sampleState() {
@@ -68,7 +73,9 @@ public final class ServiceStateWatcher {
                 .safeMode()
                 .setEndingSoon(state.getSafeMode() == SafeModePhase.REPORTING
                         || state.getSafeMode() == SafeModePhase.GRACE_PERIOD);
-        positionListener.accept(role == Role.ACTIVE ? getCommittedPosition(instance, journal) : NO_POSITION);
+        int version = instance.getState().features().getVersion().getNumber();
+if (version != lastVersion) { lastVersion = version; versionListener.accept(version); }
+positionListener.accept(role == Role.ACTIVE ? getCommittedPosition(instance, journal) : NO_POSITION);
         if (!state.equals(lastState)) {
             lastState = state;
             listener.accept(state);

@@ -1,11 +1,11 @@
 package org.keelfs.metadata.upgrade;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.Empty;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelfs.core.config.ClusterSettings;
@@ -35,11 +35,7 @@ import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.upgrade.proto.NodeVersion;
 import org.keelfs.metadata.upgrade.proto.UpgradeStatus;
 
-/**
- * The operator calls of a rolling upgrade, for one epoch of the active server. Used on the apply thread.
- *
- * @param peerVersions by server index, the version that the journal nodes relay, or {@link VersionProbe#UNKNOWN}
- */
+/** The operator calls of a rolling upgrade, for one epoch of the active server. Used on the apply thread. */
 public record UpgradeOperations(
         NodeRuntime runtime,
         EventLoop applyLoop,
@@ -48,7 +44,7 @@ public record UpgradeOperations(
         Roster roster,
         Liveness liveness,
         SafeMode safeMode,
-        IntUnaryOperator peerVersions) {
+        PeerVersions peerVersions) {
     public static final AdminOperation<Empty, UpgradeStatus> STATUS =
             new AdminOperation<>("upgrade-status", Empty.parser(), UpgradeStatus.parser());
 
@@ -83,7 +79,7 @@ public record UpgradeOperations(
                 .thenRun(() -> applyLoop.execute(() -> {
                     if (editLog.isOpen()) {
                         consumer.accept(createStatus(
-                                Stream.concat(probes.stream().map(CompletableFuture::resultNow), describeStorageNodes())
+                                Streams.concat(probes.stream().map(CompletableFuture::resultNow), describeStorageNodes(), describeOldRouters())
                                         .toList()));
                     }
                 }));
@@ -109,7 +105,7 @@ public record UpgradeOperations(
         CompletableFuture<Integer> version = new CompletableFuture<>();
         applyLoop.schedule(
                 configuration.get(JournalSettings.ELECTION_TIMEOUT).multipliedBy(2),
-                () -> version.complete(peerVersions.applyAsInt(serverIndex)));
+                () -> version.complete(peerVersions.servers().applyAsInt(serverIndex)));
         return version;
     }
 
@@ -127,7 +123,12 @@ public record UpgradeOperations(
                 });
     }
 
-    private UpgradeStatus createStatus(List<NodeVersion> nodes) {
+    /** Every client machine can have a router, so only those that need an upgrade are listed. */
+private Stream<NodeVersion> describeOldRouters() {
+ return peerVersions.routers().get().entrySet().stream().filter(router -> router.getValue() < FeatureVersion.NEWEST).map(router -> createNodeVersion("router at " + router.getKey(), router.getValue()));
+}
+
+private UpgradeStatus createStatus(List<NodeVersion> nodes) {
         return UpgradeStatus.newBuilder()
                 .setFeatureVersion(editLog.getFeatureVersion().getNumber())
                 .setTargetVersion(FeatureVersion.NEWEST)

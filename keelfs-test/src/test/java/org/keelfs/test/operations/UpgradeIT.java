@@ -1,5 +1,6 @@
 package org.keelfs.test.operations;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
@@ -129,7 +130,7 @@ class UpgradeIT {
             restartNode(name, Release.CURRENT);
         }
         assertThat(runSuccessfully(cluster, "admin", "upgrade", "status").output())
-                .contains(FeatureVersion.OLDEST_RUNNING + "; not finalized", "upgrade finalize");
+                .contains(FeatureVersion.OLDEST_RUNNING + "; not finalized", "router at 127.0.0.1");
     }
 
     /** The previous release opens each kind of directory that the current one has written, and becomes active. */
@@ -153,6 +154,10 @@ class UpgradeIT {
     }
 
     private void finalizeAndRestart() throws IOException {
+assertFinalizeIsRefused();
+for (String name : cluster.getNodeNames(NodeKind.ROUTER)) {
+ runStep(Fault.Kind.ROLLING_RESTART, List.of(name), () -> cluster.restartGracefully(name));
+}
         runSuccessfully(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         load.waitForOperations(OPERATIONS_BETWEEN_STEPS, TIMEOUT);
         runSuccessfully(cluster, "admin", "checkpoint");
@@ -172,6 +177,8 @@ class UpgradeIT {
         String serverName = getStandbyName();
         startNode(serverName, Release.PREVIOUS);
         startNode("storage-0", Release.PREVIOUS);
+startNode("router-0", Release.PREVIOUS);
+await().atMost(TIMEOUT).until(() -> readLog("router-0").contains("upgrade the router"));
         await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 4, expected 1"));
         await().atMost(TIMEOUT)
                 .until(() -> readLog("storage-0")
@@ -181,7 +188,7 @@ class UpgradeIT {
     private void assertFinalizeIsRefused(String... pendingNames) throws IOException {
         CommandResult result = CommandResult.run(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
-        assertThat(result.errors()).contains(List.of(pendingNames).toString());
+        assertThat(result.errors()).contains(Stream.concat(Stream.of(pendingNames), Stream.of("router at 127.0.0.1")).toList().toString());
         assertThat(getUpgradeStatus().getFeatureVersion()).isEqualTo(FeatureVersion.OLDEST_RUNNING);
     }
 

@@ -145,7 +145,6 @@ abstract class WebHdfsSpecificationCases {
             PUT    | @/file?op=RENAME&destination=@/absent/file        | 404 | FileNotFoundException      | absent does not exist
             PUT    | @/absent?op=RENAME&destination=@/new              | 404 | FileNotFoundException      | the source does not exist
             PUT    | @/directory?op=RENAME&destination=@/directory/new | 403 | IOException                | inside the source
-            DELETE | @/absent?op=DELETE                                | 404 | FileNotFoundException      | File does not exist
             PUT    | @/absent?op=SETREPLICATION&replication=2          | 404 | FileNotFoundException      | does not exist
             PUT    | @/directory?op=SETREPLICATION&replication=2       | 404 | FileNotFoundException      | is a directory
             """)

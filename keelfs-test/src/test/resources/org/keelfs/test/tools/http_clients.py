@@ -41,6 +41,7 @@ def delete_before_transfer(location):
     return location
 
 
+assert client.delete("failed/absent") is False
 client.write("failed/source", b"new")
 client.write("failed/target", b"old")
 source, target, orphan = (f"/user/ana/failed/{name}" for name in ("source", "target", "absent/target"))
