@@ -7,7 +7,7 @@ equal call of another client with the same 31-bit id, and was dropped ([0730](07
 Go call then has effective attempts on two connections, and every one carries its connection's id.
 
 **A trap in the upgrade.** A router of version 3 still redirects such a change. If the next router gave it a new connection id, it would run twice. So a router keeps the
-old rule for ids until the server announces a position ([1592](1592-arrival-positions.md)), which it does only after finalization. Finalization does not check the routers' release: the upgrade guide restarts them before it.
+old rule for ids until the server announces a position ([1592](1592-arrival-positions.md)), which it does only after finalization. At first only the upgrade guide kept such routers away. Now a link states its version, finalization refuses while an old router is linked, and servers refuse one afterwards, so that it can redirect only calls that never ran. `UpgradeIT` checks both; the duplicate itself was never reproduced.
 
 **Cost.** A Go change that is in flight when its router is cut off from every server fails after 30 s, with "The call may still take effect". It used to move after 5.5 s.
 

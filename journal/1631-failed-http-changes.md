@@ -10,6 +10,6 @@
 | Let a rename overwrite, as fsspec expects of other file systems | Not built. It would destroy files of programs that rely on the refusal. |
 | Look up the cause after `false` | Chosen. A successful change costs nothing more. A concurrent change can alter the message, but never the outcome. |
 
-**The doubtful case** is `DELETE` of an absent path. Python's `hdfs` documents `False` for it, and now raises. fsspec's `rm` now raises `FileNotFoundError`, which its own `cp_file` expects. Both send the same `User-Agent`. They spell `recursive` differently, but that would be a guess from an accident. One rule for all operations won, with an upgrade step.
+**The doubtful case** is `DELETE` of an absent path. Python's `hdfs` documents `False` for it, and now raises. fsspec's `rm` now raises `FileNotFoundError`, which its own `cp_file` expects. Both send the same `User-Agent`. They spell `recursive` differently, but that would be a guess from an accident. At first it got 404 too. That was reverted: the path is absent afterwards either way, so nothing has silently failed, and the error broke a documented use of `hdfs`.
 
 **Tests.** `WebHdfsSpecificationCases.onlyHadoopsClientGetsFalseForAFailedChange`, and fsspec itself in `http_clients.py`. Both failed on the earlier gateway.

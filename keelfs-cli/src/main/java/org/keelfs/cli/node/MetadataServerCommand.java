@@ -113,8 +113,9 @@ public final class MetadataServerCommand extends NodeCommand {
                     groups.setActiveEpoch(state.getEpoch());
                     routers.publishState(state);
                 },
-                routers::publishPosition, routers::requireFeatureVersion);
-server.setRouterVersionSource(routers::getVersionsByAddress);
+                routers::publishPosition,
+                routers::requireFeatureVersion);
+        server.setRouterVersionSource(routers::getVersionsByAddress);
         StorageSupervision.start(
                 server,
                 new SocketProcessControl(secret, runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));

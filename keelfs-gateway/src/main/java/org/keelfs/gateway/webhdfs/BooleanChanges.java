@@ -32,7 +32,8 @@ final class BooleanChanges {
 
     static void deletePath(Exchange exchange) throws IOException {
         Path path = exchange.path();
-        boolean deleted = exchange.fileSystem().delete(path, exchange.parameters().getBoolean("recursive"));
+        boolean deleted =
+                exchange.fileSystem().delete(path, exchange.parameters().getBoolean("recursive"));
         if (path.isRoot()) {
             sendResult(exchange, deleted, () -> new IOException("Cannot delete the root directory"));
         } else {

@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.link;
 
-import org.keelfs.core.version.FeatureVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
@@ -20,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.rpc.ProfileDeclarations;
 import org.keelfs.hdfs.rpc.RpcHandshake;
 import org.keelfs.metadata.api.proto.LinkChallenge;
@@ -46,7 +46,7 @@ final class RouterLink extends LinkEndpoint {
 
     private boolean helloReceived;
     private boolean established;
-private int supportedVersion;
+    private int supportedVersion;
     /** The address of every session, or null if the router has proved the secret and states them. */
     private @Nullable InetAddress originAddress;
 
@@ -165,7 +165,7 @@ private int supportedVersion;
             originAddress = InetAddress.getByAddress(hello.getOriginAddress().toByteArray());
         }
         supportedVersion = Math.max(FeatureVersion.OLDEST_RUNNING, hello.getSupportedVersion());
-String refusal = listener.findRefusalReason(challenge, hello, supportedVersion, originAddress);
+        String refusal = listener.findRefusalReason(challenge, hello, supportedVersion, originAddress);
         if (refusal != null) {
             LOG.warn("Refused a router at {}: {}", channel.remoteAddress(), refusal);
             byte[] text = refusal.getBytes(UTF_8);
@@ -181,12 +181,17 @@ String refusal = listener.findRefusalReason(challenge, hello, supportedVersion, 
         }
     }
 
-    int getSupportedVersion() { return supportedVersion; }
+    int getSupportedVersion() {
+        return supportedVersion;
+    }
 
-/** Returns the IP address of the router's machine. */
-String getRouterAddress() { return (originAddress != null ? originAddress : ((InetSocketAddress) channel.remoteAddress()).getAddress()).getHostAddress(); }
+    /** Returns the IP address of the router's machine. */
+    String getRouterAddress() {
+        return (originAddress != null ? originAddress : ((InetSocketAddress) channel.remoteAddress()).getAddress())
+                .getHostAddress();
+    }
 
-private void establish() {
+    private void establish() {
         established = true;
         listener.addLink(this, channel);
         Future<?> heartbeats =

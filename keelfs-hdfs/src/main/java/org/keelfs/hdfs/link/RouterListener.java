@@ -1,7 +1,5 @@
 package org.keelfs.hdfs.link;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import com.google.protobuf.ByteString;
@@ -18,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
@@ -54,7 +54,7 @@ public final class RouterListener implements AutoCloseable {
     private final Channel listener;
     private volatile ServiceState state = ServiceState.getDefaultInstance();
     private volatile long position = NO_POSITION;
-private volatile int featureVersion;
+    private volatile int featureVersion;
 
     /** Binds {@code address}. {@code configuration} names the servers to which it relays links. */
     public RouterListener(
@@ -97,17 +97,23 @@ private volatile int featureVersion;
     }
 
     /** Refuses the routers that lack {@code version}. One of version 3 redirects Go changes that the next router would run again. */
-public void requireFeatureVersion(int version) {
- featureVersion = version;
- links.forEach((link, channel) -> { if (link.getSupportedVersion() < version) { channel.close(); } });
-}
+    public void requireFeatureVersion(int version) {
+        featureVersion = version;
+        links.forEach((link, channel) -> {
+            if (link.getSupportedVersion() < version) {
+                channel.close();
+            }
+        });
+    }
 
-/** Returns the lowest feature version that the linked routers support, by their machines' IP addresses. */
-public Map<String, Integer> getVersionsByAddress() {
- return links.keySet().stream().collect(Collectors.toMap(RouterLink::getRouterAddress, RouterLink::getSupportedVersion, Math::min, TreeMap::new));
-}
+    /** Returns the lowest feature version that the linked routers support, by their machines' IP addresses. */
+    public Map<String, Integer> getVersionsByAddress() {
+        return links.keySet().stream()
+                .collect(Collectors.toMap(
+                        RouterLink::getRouterAddress, RouterLink::getSupportedVersion, Math::min, TreeMap::new));
+    }
 
-public int getPort() {
+    public int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
@@ -148,8 +154,9 @@ public int getPort() {
     }
 
     @Nullable
-    String findRefusalReason(LinkChallenge challenge, LinkHello hello, int supportedVersion, @Nullable InetAddress originAddress) {
- if (originAddress != null && !trustedNetworks.contains(new InetSocketAddress(originAddress, 0))) {
+    String findRefusalReason(
+            LinkChallenge challenge, LinkHello hello, int supportedVersion, @Nullable InetAddress originAddress) {
+        if (originAddress != null && !trustedNetworks.contains(new InetSocketAddress(originAddress, 0))) {
             return originAddress.getHostAddress() + " is not in " + RpcSettings.TRUSTED_NETWORKS.name();
         }
         if (!hello.getProof().isEmpty()
@@ -159,9 +166,10 @@ public int getPort() {
             return "the cluster secrets differ";
         }
         if (supportedVersion < featureVersion) {
- return "the router supports only feature version " + supportedVersion + ", but the cluster is at version " + featureVersion + "; upgrade the router";
-}
-if (hello.hasRelayToServer() && (hello.getRelayToServer() < 0 || hello.getRelayToServer() >= servers.size())) {
+            return "the router supports only feature version " + supportedVersion + ", but the cluster is at version "
+                    + featureVersion + "; upgrade the router";
+        }
+        if (hello.hasRelayToServer() && (hello.getRelayToServer() < 0 || hello.getRelayToServer() >= servers.size())) {
             return ClusterSettings.METADATA_SERVERS.name() + " has no index " + hello.getRelayToServer();
         }
         return hello.getClusterId().equals(clusterId) ? null : "the router is not in cluster '" + clusterId + "'";

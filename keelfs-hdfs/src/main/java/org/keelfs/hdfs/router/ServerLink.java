@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.router;
 
-import org.keelfs.core.version.FeatureVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.link.LinkEndpoint;
 import org.keelfs.hdfs.link.LinkFrame;
 import org.keelfs.hdfs.rpc.Sockets;
@@ -165,7 +165,8 @@ final class ServerLink {
         private void sendHello(LinkChallenge challenge) {
             LinkHello.Builder hello = LinkHello.newBuilder()
                     .setClusterId(spec.configuration().get(ClusterSettings.CLUSTER_ID))
-                    .setThreadIndex(thread.getServerThreadIndex()).setSupportedVersion(FeatureVersion.NEWEST);
+                    .setThreadIndex(thread.getServerThreadIndex())
+                    .setSupportedVersion(FeatureVersion.NEWEST);
             if (spec.secret() != null) {
                 hello.setProof(computeProof(spec.secret(), challenge));
             }

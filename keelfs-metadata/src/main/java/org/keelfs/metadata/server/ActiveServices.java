@@ -1,6 +1,5 @@
 package org.keelfs.metadata.server;
 
-import org.keelfs.metadata.upgrade.PeerVersions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.keelfs.core.runtime.EventLoop;
@@ -13,6 +12,7 @@ import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.restore.RestoreManager;
+import org.keelfs.metadata.upgrade.PeerVersions;
 
 /** Wires the services that append records or send orders. They live for one epoch, and start without bulk work. */
 public final class ActiveServices implements AutoCloseable {

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.server;
 
-import org.keelfs.metadata.upgrade.PeerVersions;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.AdminHandlers;
@@ -13,6 +12,7 @@ import org.keelfs.metadata.membership.RosterMonitor;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.report.ReportServer;
 import org.keelfs.metadata.safemode.RollbackDetector;
+import org.keelfs.metadata.upgrade.PeerVersions;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 
 /** Wires one epoch's services that keep the roster, the safe mode and the feature version. */

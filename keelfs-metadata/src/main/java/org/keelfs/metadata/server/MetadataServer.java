@@ -1,11 +1,11 @@
 package org.keelfs.metadata.server;
 
-import java.util.Map;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.Listener;
@@ -52,7 +52,7 @@ public final class MetadataServer implements AutoCloseable {
     private final ServerOperations operations = new ServerOperations(this);
     private final CheckpointSelector checkpointSelector;
     private ServerInstance instance;
-private volatile Supplier<Map<String, Integer>> routerVersionSource = Map::of;
+    private volatile Supplier<Map<String, Integer>> routerVersionSource = Map::of;
 
     private MetadataServer(
             ServerContext context,
@@ -107,12 +107,16 @@ private volatile Supplier<Map<String, Integer>> routerVersionSource = Map::of;
     }
 
     /** Sets what tells the feature versions of the linked routers, by IP address. Thread-safe. */
-public void setRouterVersionSource(Supplier<Map<String, Integer>> source) { routerVersionSource = source; }
+    public void setRouterVersionSource(Supplier<Map<String, Integer>> source) {
+        routerVersionSource = source;
+    }
 
-Map<String, Integer> getRouterVersions() { return routerVersionSource.get(); }
+    Map<String, Integer> getRouterVersions() {
+        return routerVersionSource.get();
+    }
 
-/** Thread-safe. */
-public ClientService getClientService() {
+    /** Thread-safe. */
+    public ClientService getClientService() {
         return new ClientService() {
             @Override
             public <R> void submit(CallContext callContext, ClientRequest<R> request, Reply<R> reply) {

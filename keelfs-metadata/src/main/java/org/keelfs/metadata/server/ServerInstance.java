@@ -1,6 +1,5 @@
 package org.keelfs.metadata.server;
 
-import org.keelfs.metadata.upgrade.PeerVersions;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +29,7 @@ import org.keelfs.metadata.server.CallDispatcher.Route;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
 import org.keelfs.metadata.table.TableMemory;
 import org.keelfs.metadata.upgrade.FeatureState;
+import org.keelfs.metadata.upgrade.PeerVersions;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -218,7 +218,12 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
             editLog.append(FeatureState.createUpgradeRecord(minVersion));
         }
         activeServices = new ActiveServices(
-                context, state, standingServices, editLog, adoptedTransactionId, new PeerVersions(journal::getPeerVersion, server::getRouterVersions));
+                context,
+                state,
+                standingServices,
+                editLog,
+                adoptedTransactionId,
+                new PeerVersions(journal::getPeerVersion, server::getRouterVersions));
         MemberLengths lengths = activeServices.getBlockRecovery().getLengths();
         lengths.getOrders().setVersion3Members(context.version3Members());
         commitGate = new CommitGate(

@@ -1,11 +1,11 @@
 package org.keelfs.metadata.server;
 
-import java.util.function.IntConsumer;
 import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.JournalStatus;
@@ -34,16 +34,20 @@ public final class ServiceStateWatcher {
     private final MetadataServer server;
     private final Consumer<ServiceState> listener;
     private final LongConsumer positionListener;
-private final IntConsumer versionListener;
-private int lastVersion;
+    private final IntConsumer versionListener;
+    private int lastVersion;
     private ServiceState lastState = ServiceState.getDefaultInstance();
     private long coveredBlockCount;
     private long periodStartNanos;
     private int idlePeriodCount;
 
-    private ServiceStateWatcher(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener, IntConsumer versionListener) {
-this.server = server;
-this.versionListener = versionListener;
+    private ServiceStateWatcher(
+            MetadataServer server,
+            Consumer<ServiceState> listener,
+            LongConsumer positionListener,
+            IntConsumer versionListener) {
+        this.server = server;
+        this.versionListener = versionListener;
         this.listener = listener;
         this.positionListener = positionListener;
         periodStartNanos = server.getContext().runtime().getClock().nowNanos();
@@ -54,8 +58,12 @@ this.versionListener = versionListener;
      * {@code NO_POSITION}, before {@code listener} gets the state of that sample. {@code versionListener} gets each new feature
      * version before both. Thread-safe.
      */
-    public static void start(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener, IntConsumer versionListener) {
-server.getContext()
+    public static void start(
+            MetadataServer server,
+            Consumer<ServiceState> listener,
+            LongConsumer positionListener,
+            IntConsumer versionListener) {
+        server.getContext()
                 .getApplyLoop()
                 .execute(new ServiceStateWatcher(server, listener, positionListener, versionListener)::sampleState);
     }
@@ -74,8 +82,11 @@ server.getContext()
                 .setEndingSoon(state.getSafeMode() == SafeModePhase.REPORTING
                         || state.getSafeMode() == SafeModePhase.GRACE_PERIOD);
         int version = instance.getState().features().getVersion().getNumber();
-if (version != lastVersion) { lastVersion = version; versionListener.accept(version); }
-positionListener.accept(role == Role.ACTIVE ? getCommittedPosition(instance, journal) : NO_POSITION);
+        if (version != lastVersion) {
+            lastVersion = version;
+            versionListener.accept(version);
+        }
+        positionListener.accept(role == Role.ACTIVE ? getCommittedPosition(instance, journal) : NO_POSITION);
         if (!state.equals(lastState)) {
             lastState = state;
             listener.accept(state);

@@ -78,9 +78,11 @@ public record UpgradeOperations(
         CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new))
                 .thenRun(() -> applyLoop.execute(() -> {
                     if (editLog.isOpen()) {
-                        consumer.accept(createStatus(
-                                Streams.concat(probes.stream().map(CompletableFuture::resultNow), describeStorageNodes(), describeOldRouters())
-                                        .toList()));
+                        consumer.accept(createStatus(Streams.concat(
+                                        probes.stream().map(CompletableFuture::resultNow),
+                                        describeStorageNodes(),
+                                        describeOldRouters())
+                                .toList()));
                     }
                 }));
     }
@@ -124,11 +126,13 @@ public record UpgradeOperations(
     }
 
     /** Every client machine can have a router, so only those that need an upgrade are listed. */
-private Stream<NodeVersion> describeOldRouters() {
- return peerVersions.routers().get().entrySet().stream().filter(router -> router.getValue() < FeatureVersion.NEWEST).map(router -> createNodeVersion("router at " + router.getKey(), router.getValue()));
-}
+    private Stream<NodeVersion> describeOldRouters() {
+        return peerVersions.routers().get().entrySet().stream()
+                .filter(router -> router.getValue() < FeatureVersion.NEWEST)
+                .map(router -> createNodeVersion("router at " + router.getKey(), router.getValue()));
+    }
 
-private UpgradeStatus createStatus(List<NodeVersion> nodes) {
+    private UpgradeStatus createStatus(List<NodeVersion> nodes) {
         return UpgradeStatus.newBuilder()
                 .setFeatureVersion(editLog.getFeatureVersion().getNumber())
                 .setTargetVersion(FeatureVersion.NEWEST)

@@ -1,6 +1,5 @@
 package org.keelfs.test.operations;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.junit.jupiter.api.AfterEach;
@@ -154,10 +154,10 @@ class UpgradeIT {
     }
 
     private void finalizeAndRestart() throws IOException {
-assertFinalizeIsRefused();
-for (String name : cluster.getNodeNames(NodeKind.ROUTER)) {
- runStep(Fault.Kind.ROLLING_RESTART, List.of(name), () -> cluster.restartGracefully(name));
-}
+        assertFinalizeIsRefused();
+        for (String name : cluster.getNodeNames(NodeKind.ROUTER)) {
+            runStep(Fault.Kind.ROLLING_RESTART, List.of(name), () -> cluster.restartGracefully(name));
+        }
         runSuccessfully(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         load.waitForOperations(OPERATIONS_BETWEEN_STEPS, TIMEOUT);
         runSuccessfully(cluster, "admin", "checkpoint");
@@ -177,8 +177,8 @@ for (String name : cluster.getNodeNames(NodeKind.ROUTER)) {
         String serverName = getStandbyName();
         startNode(serverName, Release.PREVIOUS);
         startNode("storage-0", Release.PREVIOUS);
-startNode("router-0", Release.PREVIOUS);
-await().atMost(TIMEOUT).until(() -> readLog("router-0").contains("upgrade the router"));
+        startNode("router-0", Release.PREVIOUS);
+        await().atMost(TIMEOUT).until(() -> readLog("router-0").contains("upgrade the router"));
         await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 4, expected 1"));
         await().atMost(TIMEOUT)
                 .until(() -> readLog("storage-0")
@@ -188,7 +188,10 @@ await().atMost(TIMEOUT).until(() -> readLog("router-0").contains("upgrade the ro
     private void assertFinalizeIsRefused(String... pendingNames) throws IOException {
         CommandResult result = CommandResult.run(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
-        assertThat(result.errors()).contains(Stream.concat(Stream.of(pendingNames), Stream.of("router at 127.0.0.1")).toList().toString());
+        assertThat(result.errors())
+                .contains(Stream.concat(Stream.of(pendingNames), Stream.of("router at 127.0.0.1"))
+                        .toList()
+                        .toString());
         assertThat(getUpgradeStatus().getFeatureVersion()).isEqualTo(FeatureVersion.OLDEST_RUNNING);
     }
 
