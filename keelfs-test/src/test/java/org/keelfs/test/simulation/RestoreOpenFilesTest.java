@@ -6,6 +6,7 @@ import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import org.keelfs.core.order.OrderProtocol;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,33 @@ class RestoreOpenFilesTest extends RestoreFixture {
         assertThatThrownBy(() -> ScriptedCluster.writeBytes(writer, block.blockId(), 800))
                 .hasMessageContaining("stopped");
         assertThat(cluster.findHolders(block.blockId())).hasSize(1);
+    }
+
+    /** Shorter replicas of the first block fill the first page of the listing. */
+    @Test
+    void sealsMoreBlocksThanRunAtOnceFromTheSecondPageOfTheTrash() throws IOException {
+        int length = OrderProtocol.MAX_BLOCKS_PER_ORDER + 1;
+        BlockVersion[] blocks = new BlockVersion[100];
+        for (int index = 0; index < blocks.length; index++) {
+            blocks[index] = cluster.createFile("/files/" + index, 1, 0).block();
+        }
+        for (int shortLength = 1; shortLength < length; shortLength++) {
+            cluster.writeReplica(getNode(0), blocks[0], shortLength).finalizeReplica();
+            getStore(0).deleteReplica(blocks[0].blockId(), blocks[0].generation());
+        }
+        for (BlockVersion block : blocks) {
+            cluster.writeReplica(getNode(0), block, length).finalizeReplica();
+        }
+        SimulatedBackup backup = createBackup();
+        cluster.call(new ClientRequest.Delete("/files", true));
+        cluster.runSeconds(10);
+        assertThat(getStore(0).listTrash()).hasSize(OrderProtocol.MAX_BLOCKS_PER_ORDER + blocks.length);
+
+        restoreBackup(backup);
+
+        for (int index = 0; index < blocks.length; index++) {
+            assertFile("/files/" + index, blocks[index].blockId(), length, 1);
+        }
     }
 
     @Test
