@@ -1,6 +1,7 @@
 package org.keelfs.test.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -56,6 +57,9 @@ class StoredDataIT {
     void opensJournalAndVolumes(Path fixture) throws IOException {
         try (LocalCluster cluster =
                 createCluster(directory, fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
+            if (isOfFeatureVersion4(fixture)) {
+                startAtNewAddresses(cluster);
+            }
             cluster.startAll();
 
             verifyContents(cluster, fixture);
@@ -121,8 +125,11 @@ class StoredDataIT {
                     backupPath.toString());
             assertThat(exitCode).as("%s", output).isZero();
             // The restored cluster stays in safe mode, which allows reads.
-            cluster.restart(
-                    cluster.getNodes().stream().map(NodeProcess::getName).toArray(String[]::new));
+            if (isOfFeatureVersion4(fixture)) {
+                startAtNewAddresses(cluster);
+            } else {
+                startNodes(cluster);
+            }
 
             verifyContents(cluster, fixture);
         }
@@ -140,6 +147,40 @@ class StoredDataIT {
             }
         }
         return cluster;
+    }
+
+    private static boolean isOfFeatureVersion4(Path fixture) {
+        return fixture.getFileName().toString().startsWith("feature-version-4");
+    }
+
+    private static void startNodes(LocalCluster cluster) throws IOException {
+        cluster.restart(cluster.getNodes().stream().map(NodeProcess::getName).toArray(String[]::new));
+    }
+
+    /** Starts a cluster whose roster has pinned the storage nodes to the ports of the fixture's writer. */
+    private static void startAtNewAddresses(LocalCluster cluster) throws IOException {
+        startNodes(cluster);
+        for (String name : cluster.getNodeNames(NodeKind.STORAGE_NODE)) {
+            await().atMost(JournalCluster.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+                StringWriter output = new StringWriter();
+                PrintWriter writer = new PrintWriter(output);
+                String clusterDirectory = cluster.getDirectory().toString();
+                Keelfs.run(
+                        writer,
+                        writer,
+                        "admin",
+                        "accept-move",
+                        name,
+                        "--yes",
+                        "--reason",
+                        "fixture",
+                        "--dir",
+                        clusterDirectory);
+                assertThat(cluster.getAdminClient().getActiveStatus().getAwaitedNodesList())
+                        .as("%s", output)
+                        .doesNotContain(name);
+            });
+        }
     }
 
     private static CheckpointManifest readCheckpointManifest(Path backupPath) throws IOException {
@@ -161,7 +202,7 @@ class StoredDataIT {
                 new SharedDirectory(fileSystem, FixtureWriter.CHECKPOINTED_SHARED_PATH).verify();
                 new SharedDirectory(fileSystem, FixtureWriter.LOGGED_SHARED_PATH).verify();
             }
-            if (fixture.getFileName().toString().compareTo("feature-version-4") >= 0) {
+            if (isOfFeatureVersion4(fixture)) {
                 new SealedFiles(fileSystem, FixtureWriter.CHECKPOINTED_SEALED_PATH).verify();
                 new SealedFiles(fileSystem, FixtureWriter.LOGGED_SEALED_PATH).verify();
             }

@@ -6,12 +6,12 @@ import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
-import org.keelfs.core.order.OrderProtocol;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
