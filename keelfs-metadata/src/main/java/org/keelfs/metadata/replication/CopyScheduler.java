@@ -157,7 +157,7 @@ final class CopyScheduler {
     /** Returns whether a copy of the block's current version is in flight, and has neither failed nor been cancelled. */
     boolean hasRunningCopy(long blockId) {
         return copiesByBlockId.getOrDefault(blockId, List.of()).stream()
-                .anyMatch(copy -> !copy.cancelled && cluster.isCurrent(copy.version));
+                .anyMatch(copy -> !copy.cancelled && cluster.isCurrentOrTruncated(copy.version));
     }
 
     /** Returns the nodes that are receiving a copy of the block. */
@@ -276,7 +276,7 @@ final class CopyScheduler {
                     continue;
                 }
                 if ((neededCount > 0 || (neededCount == 0 && copy.isMove()))
-                        && cluster.isCurrent(copy.version)
+                        && cluster.isCurrentOrTruncated(copy.version)
                         && !cluster.liveness().isSilent(copy.sourceNode)) {
                     neededCount--;
                 } else {
@@ -352,7 +352,7 @@ final class CopyScheduler {
     }
 
     private void awaitTarget(Copy copy) {
-        if (cluster.isCurrent(copy.version)) {
+        if (cluster.isCurrentOrTruncated(copy.version)) {
             evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode);
         }
     }
@@ -364,7 +364,7 @@ final class CopyScheduler {
             awaitTarget(copy);
         } else {
             copy.failed = true;
-            if (cluster.isCurrent(copy.version)) {
+            if (cluster.isCurrentOrTruncated(copy.version)) {
                 journal.addFailure(copy.version.getBlockId(), copy.targetNode);
             }
         }
@@ -379,7 +379,7 @@ final class CopyScheduler {
         }
         if (outcome != Outcome.OUTCOME_UNKNOWN
                 && outcome != Outcome.OUTCOME_REFUSED
-                && cluster.isCurrent(copy.version)) {
+                && cluster.isCurrentOrTruncated(copy.version)) {
             failures.recordFailure(copy.sourceNode, copy.targetNode);
         }
         if (outcome == Outcome.OUTCOME_SOURCE_FAILED) {

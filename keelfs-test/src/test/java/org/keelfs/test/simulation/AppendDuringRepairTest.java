@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.core.order.proto.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -34,7 +35,19 @@ class AppendDuringRepairTest {
     }
 
     @Test
-    void limitsTheWaitForACopyThatIsTooSlow() throws IOException {
+void keepsARunningCopyThroughATruncate() throws IOException {
+ScriptedCluster cluster = startRepair(0);
+cluster.simulation.runUntil(() -> !cluster.getOrders(Order.KindCase.COPY).isEmpty());
+
+cluster.call(new ClientRequest.Truncate("/file", LENGTH - 1, "client"));
+cluster.runSeconds(30);
+
+cluster.assertOrderCounts(1, 0);
+assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).blocks().getFirst().nodes()).hasSize(3);
+}
+
+@Test
+void limitsTheWaitForACopyThatIsTooSlow() throws IOException {
         ScriptedCluster cluster = startRepair(3);
         long startNanos = cluster.simulation.nowNanos();
 
