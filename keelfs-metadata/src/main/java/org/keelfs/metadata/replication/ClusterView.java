@@ -50,12 +50,16 @@ public record ClusterView(
     }
 
     /** Returns whether a replica of {@code version} is current. It stays so through a truncate, which seals a prefix of it. */
-boolean isCurrentOrTruncated(ReplicaVersion version) {
-long blockId = version.getBlockId();
-return isCurrent(version) || (isClosed(blockId) && blocks.isSealed(blockId) && blocks.getStamp(blockId) == version.getGenerationStamp() && blocks.getLength(blockId) <= version.getLength());
-}
+    boolean isCurrentOrTruncated(ReplicaVersion version) {
+        long blockId = version.getBlockId();
+        return isCurrent(version)
+                || (isClosed(blockId)
+                        && blocks.isSealed(blockId)
+                        && blocks.getStamp(blockId) == version.getGenerationStamp()
+                        && blocks.getLength(blockId) <= version.getLength());
+    }
 
-/** Returns whether the volume is in service and reporting, so that a deletion on it can succeed. */
+    /** Returns whether the volume is in service and reporting, so that a deletion on it can succeed. */
     boolean isVolumeStreaming(int volumeIndex) {
         return accounting.getReportState(volumeIndex) == VolumeAccounting.ReportState.STREAMING;
     }

@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.core.order.proto.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.ClientRequest;
@@ -35,19 +35,24 @@ class AppendDuringRepairTest {
     }
 
     @Test
-void keepsARunningCopyThroughATruncate() throws IOException {
-ScriptedCluster cluster = startRepair(0);
-cluster.simulation.runUntil(() -> !cluster.getOrders(Order.KindCase.COPY).isEmpty());
+    void keepsARunningCopyThroughATruncate() throws IOException {
+        ScriptedCluster cluster = startRepair(0);
+        cluster.simulation.runUntil(
+                () -> !cluster.getOrders(Order.KindCase.COPY).isEmpty());
 
-cluster.call(new ClientRequest.Truncate("/file", LENGTH - 1, "client"));
-cluster.runSeconds(30);
+        cluster.call(new ClientRequest.Truncate("/file", LENGTH - 1, "client"));
+        cluster.runSeconds(30);
 
-cluster.assertOrderCounts(1, 0);
-assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).blocks().getFirst().nodes()).hasSize(3);
-}
+        cluster.assertOrderCounts(1, 0);
+        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
+                        .blocks()
+                        .getFirst()
+                        .nodes())
+                .hasSize(3);
+    }
 
-@Test
-void limitsTheWaitForACopyThatIsTooSlow() throws IOException {
+    @Test
+    void limitsTheWaitForACopyThatIsTooSlow() throws IOException {
         ScriptedCluster cluster = startRepair(3);
         long startNanos = cluster.simulation.nowNanos();
 
