@@ -71,6 +71,20 @@ class UnreportedBlockWaitTest extends NamespaceFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 6300", "11499, 6300", "11500, 0"})
+    void waitsAtAPlaceholderUntilAGeneratedConfigurationNearsItsRetryLimit(int retryCount, int expectedSeconds) {
+        prepareFile(3, 1);
+        CallContext context =
+                new CallContext(user, 1, 2, 1000, AttemptNumbers.createRoutedNumber(retryCount, 0), "host-1");
+        GetBlockLocations renewal = new GetBlockLocations("/f", BLOCK_SIZE, WHOLE_FILE_PREFETCH_LENGTH);
+
+        assertThat(countWaitSeconds(context, renewal)).isEqualTo(expectedSeconds);
+        assertThat(call(context, renewal).blocks())
+                .singleElement()
+                .matches(block -> block.nodes().isEmpty());
+    }
+
     @Test
     void countsTheRoutersRepeatsAtTheFormerServer() {
         prepareFile(1, 0);
@@ -108,7 +122,7 @@ class UnreportedBlockWaitTest extends NamespaceFixture {
         int seconds = 0;
         while (simulation.awaitResult(submit(context, request)) instanceof ClientException error) {
             assertThat(error).hasMessageStartingWith(AttemptNumbers.BOUNDED_WAIT_MESSAGE_PREFIX);
-            assertThat(++seconds).isLessThan(3600);
+            assertThat(++seconds).isLessThan(7200);
             simulation.runFor(Duration.ofSeconds(1));
         }
         return seconds;

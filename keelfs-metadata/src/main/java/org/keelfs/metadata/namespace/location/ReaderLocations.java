@@ -174,12 +174,13 @@ public final class ReaderLocations {
         long offset = request.offset();
         long fileId = inodes.getFileId(file);
         BlockVersion unlocated = locator.findUnlocatedBlock(file, offset, offset);
-        if (unlocated != null && waits.awaitBlock(context, fileId, unlocated, getWait(request, context))) {
-            waits.recordMiss(context, fileId, unlocated);
-        }
         // Only a stream asks for this length. It keeps its later entries, and compares them when it opens the file
         // again.
         boolean singleBlock = request.length() == GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH;
+        Duration wait = singleBlock ? UnreportedBlockWaits.CONFIGURED_PLACEHOLDER_WAIT : getWait(context);
+        if (unlocated != null && waits.awaitBlock(context, fileId, unlocated, wait)) {
+            waits.recordMiss(context, fileId, unlocated);
+        }
         LocatedBlocks range =
                 locator.locateForScheduling(file, offset, singleBlock ? offset : request.getEndOffset(), context);
         if (singleBlock && range.blocks().isEmpty()) {

@@ -26,6 +26,15 @@ final class UnreportedBlockWaits {
     /** The wait of a client with a generated configuration, which retries the answers to its pings for longer than this. */
     static final Duration CONFIGURED_WAIT = Duration.ofMinutes(10);
 
+    /**
+     * The wait of such a client at a placeholder. It requests that block only once or twice, and its repeated opens wait only for
+     * {@link #DEFAULT_WAIT}, because they can be another stream's.
+     */
+    static final Duration CONFIGURED_PLACEHOLDER_WAIT = Duration.ofMinutes(105);
+
+    /** Ends a wait before the 12,000 retries of a generated configuration, which a shorter RPC timeout exhausts sooner. */
+    private static final int MAX_CLIENT_RETRY_COUNT = 11_500;
+
     /** A router's repeats during {@link #DEFAULT_WAIT}. They keep a failover from starting that wait again. */
     private static final int DEFAULT_REPEAT_COUNT = 2000;
 
@@ -70,6 +79,7 @@ final class UnreportedBlockWaits {
             throw refusal;
         }
         if (clock.nowNanos() - getStart(context, fileId).timeNanos() < wait.toNanos()
+                && AttemptNumbers.getClientRetryCount(context.retryCount()) < MAX_CLIENT_RETRY_COUNT
                 && (!wait.equals(DEFAULT_WAIT)
                         || AttemptNumbers.getRepeatCount(context.retryCount()) < DEFAULT_REPEAT_COUNT)) {
             throw new ClientException(
