@@ -5,7 +5,7 @@ An independent tester (a model) ran these on real processes, once each, and chan
 | Case | Result |
 | --- | --- |
 | Generated configuration with Hadoop 3.5.0 and 3.3.6 (both with `-ea`) and deltalake; rclone on all three ports | No failed read. |
-| About 4,400 Java streams, most with a prefetch size of 1 or 2 blocks, through overwrites, renames, truncates, appends, failovers and kills of both servers | None mixed two versions. On the shared port, none failed on a file that was unchanged since its open. |
+| About 5,000 Java streams, most with a prefetch size of 1 or 2 blocks, through overwrites, renames, truncates, appends, failovers and kills of both servers | None mixed two versions. On the shared port, none failed on a file that was unchanged since its open. |
 | Among them, about 1,600 that override the generated prefetch size | 8 failed on such a file. `PrefetchOverrides` is in memory, so each failover is suspected to repeat the failure of the first stream. On a4c0e4ef, 67 of about 700 failed without a failover. |
 | `-ea`, and a truncate and an append with `NEW_BLOCK` under an open stream | `AssertionError` in `LocatedBlocks`, with both Hadoop versions, and on a4c0e4ef too. |
 | Appends of random lengths with Hadoop 3.3.6 | The client refuses its own packet at the block's end. The same three appends fail on a4c0e4ef, and none with 3.5.0. Not compared with HDFS. |
