@@ -29,3 +29,8 @@ the file's at the open, and accepts a failure only if the file has changed. The 
 
 **What can still mix.** A failover while an open is only in memory: before finalization, and for libhdfs3 or an overridden prefetch size in safe mode. A libhdfs3 read that resumes at offset 0
 equals a new open.
+
+**The black box did not know the safe mode rule.** On a fresh seed (91011), a client with Hadoop's defaults got every block for a prefix during a restart, and three prefix checksums failed, which storage faults happened to
+excuse. Answering such opens exactly was tried, and dropped: the simulator's check that no Java stream mixes files would then have had to exclude them. Wrong bytes are worse than a longer list, so the checker changed instead, and is
+weaker in exactly this case: shared port, offset 0, near a manual safe mode or a server's death, and only the complete list or a failure at a block beyond the prefix. It is a cost against the previous release. Journaling opens
+during safe mode would remove it, and was not tried.

@@ -65,6 +65,26 @@ class WholeFileCheckerTest {
         assertThat(run.findViolatedPromises().isEmpty()).isEqualTo(isRight);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "defaults-1, metadata-0, '0+1024,1024+1024,2048+452', true",
+        "defaults-1, metadata-0, '0+1024,1024+1024', false",
+        "defaults-1, storage-0, '0+1024,1024+1024,2048+452', false",
+        "generated-1, metadata-0, '0+1024,1024+1024,2048+452', false"
+    })
+    void acceptsEveryBlockForAPrefixOnlyOnTheSharedPortInSafeMode(
+            String client, String killedNode, String blocks, boolean isRight) {
+        addFinalRead();
+        run.addFault(3, 4, Fault.Kind.KILL, killedNode);
+        run.addCall(
+                client,
+                4,
+                5,
+                FILE.createRequest(Kind.GET_LOCATIONS, FINAL_NAME, 0, 1000),
+                Reply.ofText(Outcome.OK, blocks));
+        assertThat(run.findViolatedPromises().isEmpty()).isEqualTo(isRight);
+    }
+
     @Test
     void detectsLostFile() {
         run.addCall(100, createQuery(Kind.FINAL_READ), NOT_FOUND);
