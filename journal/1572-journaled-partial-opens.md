@@ -32,5 +32,5 @@ equals a new open.
 
 **The black box did not know the safe mode rule.** On a fresh seed (91011), a client with Hadoop's defaults got every block for a prefix during a restart, and three prefix checksums failed, which storage faults happened to
 excuse. Answering such opens exactly was tried, and dropped: the simulator's check that no Java stream mixes files would then have had to exclude them. Wrong bytes are worse than a longer list, so the checker changed instead, and is
-weaker in exactly this case: shared port, offset 0, near a manual safe mode or a server's death, and only the complete list or a failure at a block beyond the prefix. It is a cost against the previous release. Journaling opens
+weaker in this case: shared port, offset 0, up to 10 s after a manual safe mode or any server's restart (with the storage nodes that were down at the time), and only the complete list or a failure at a block beyond the prefix. It is a cost against the previous release. Journaling opens
 during safe mode would remove it, and was not tried.

@@ -21,7 +21,7 @@ final class SharedPortPrefix {
                 && (call.kind() == Kind.GET_LOCATIONS || call.kind() == Kind.GET_PREFIX_CHECKSUM)
                 && call.request().argument() == 0
                 && faults.stream()
-                        .anyMatch(fault -> mayCauseSafeMode(fault)
+                        .anyMatch(fault -> mayHoldSafeMode(fault, faults)
                                 && fault.overlapsWithRecovery(
                                         call.startMicros(),
                                         call.endMicros()
@@ -33,10 +33,19 @@ final class SharedPortPrefix {
         return mayListEveryBlock(call, faults) && call.reply().text().contains("getBlockSize()=0;");
     }
 
-    private static boolean mayCauseSafeMode(Fault fault) {
+    /** A restarted server stays in safe mode until the storage nodes that were down with it have returned. */
+    private static boolean mayHoldSafeMode(Fault fault, List<Fault> faults) {
         return fault.kind() == Fault.Kind.MANUAL_SAFE_MODE
                 || fault.kind() == Fault.Kind.STALLED_REPORTS
-                || (fault.kind() != Fault.Kind.PAUSE
-                        && fault.nodes().stream().anyMatch(node -> node.startsWith("metadata-")));
+                || restartsServer(fault)
+                || (fault.restartsNodes()
+                        && fault.affectsStorage()
+                        && faults.stream()
+                                .anyMatch(other -> restartsServer(other)
+                                        && other.overlaps(fault.startMicros(), fault.endMicros())));
+    }
+
+    private static boolean restartsServer(Fault fault) {
+        return fault.restartsNodes() && fault.nodes().stream().anyMatch(node -> node.startsWith("metadata-"));
     }
 }

@@ -85,6 +85,21 @@ class WholeFileCheckerTest {
         assertThat(run.findViolatedPromises().isEmpty()).isEqualTo(isRight);
     }
 
+    @ParameterizedTest
+    @CsvSource({"KILL, 0, true", "KILL, 1024, false", "PAUSE, 0, false"})
+    void acceptsAFailedPrefixChecksumOnlyBeyondThePrefixInSafeMode(
+            Fault.Kind kind, int requestedLength, boolean isRight) {
+        addFinalRead();
+        run.addFault(3, 4, kind, "metadata-0");
+        run.addCall(
+                "defaults-1",
+                4,
+                5,
+                FILE.createRequest(Kind.GET_PREFIX_CHECKSUM, FINAL_NAME, 0, 1000),
+                Reply.ofText(Outcome.UNKNOWN, "getBlockSize()=" + requestedLength + ";"));
+        assertThat(run.findViolatedPromises().isEmpty()).isEqualTo(isRight);
+    }
+
     @Test
     void detectsLostFile() {
         run.addCall(100, createQuery(Kind.FINAL_READ), NOT_FOUND);
