@@ -32,4 +32,19 @@ bin/keelfs-bench stream --phases stream,small,flush --duration 2 --file-mib 160
 | Core-seconds that the host withheld | 96, 106, 71 | 9, 23, 94 |
 
 The write outage of `java` in `cold-restart` is about 0.5 s longer, and the ranges do not overlap. It was not traced.
-Both commits completed about the offered rate, so the saturated rate is unknown. Full scale, and the Go and Rust clients, were not measured.
+Both commits completed about the offered rate, so the saturated rate is unknown. The Go and Rust clients were not compared.
+
+## One run at full scale
+
+fe60f206 alone, once, on another such machine. It had no failed operation, wrong answer, lost write or copy order.
+
+```sh
+bin/keelfs-bench outage --blocks 95000000 --server-cores 0 --warm-up 20 --interval 30 --fault cold-restart,kill
+```
+
+| Longest write; read, s | `generated` | `java` | `go` | `rust` |
+| --- | --- | --- | --- | --- |
+| `cold-restart` | 7.30; **11.56** | 6.38; 5.15 | 7.02; 5.57 | 6.57; 5.36 |
+| `kill` | 0.30; 0.24 | 0.24; 0.17 | 0.29; 0.22 | 0.32; 0.25 |
+
+The read of 11.56 s is far above version 3's 6.7–7.0 s, and safe mode had ended at 5.6 s. It was not traced. The new waits for unreported blocks ([1570](1570-spark-skips-a-file.md)) are the first suspect.
