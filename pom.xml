@@ -235,6 +235,7 @@
             <argLine>${test.jvm.options}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <forkCount>0.1C</forkCount>
           </configuration>
         </plugin>
         <plugin>

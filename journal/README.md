@@ -178,6 +178,17 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [2441](2441-compaction.md) Compaction waits for HDFS readers
 - [2442](2442-encrypted-s3-secrets.md) The secrets of access keys are encrypted
 - [2461](2461-reloading-settings.md) Reloading settings
+- [2600](2600-a-restart-is-bound-by-the-disk-and-the-compilers.md) A restart is bound by the disk and the compilers
+- [2620](2620-spreading-the-barriers-heartbeats.md) Spreading the barrier's heartbeats
+- [2621](2621-what-a-first-promotion-waits-for.md) What a first promotion waits for
+- [2622](2622-lost-nodes-return-in-turn.md) Lost nodes return in turn
+- [2640](2640-removed-nodes-of-a-bound.md) A replica bound names the nodes that it may exclude
+- [2641](2641-exemptions-of-the-bound-check.md) The exemptions of the replica bound's check
+- [2660](2660-the-default-java-window.md) The default Java window stays at 384 KiB
+- [2661](2661-the-cost-of-a-sync.md) The cost of a sync, and a bug of the padding
+- [2662](2662-heartbeats-behind-thousands-of-streams.md) Heartbeats behind thousands of streams
+- [2681](2681-ending-a-watch.md) Who may start a watch, and how it ends
+- [2684](2684-two-calls-for-a-small-upload.md) A small S3 upload takes two calls instead of five
 
 ## Measurements and reviews
 
@@ -236,3 +247,14 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [2561](2561-late-rack-with-the-replica-bound.md) A late rack with the replica bound
 - [2570](2570-full-scale-against-the-released-version-3.md) Commit 1559b490 against the released version 3 at full scale
 - [2580](2580-retest-of-the-last-fixes.md) The last fixes under a second test
+- [2642](2642-the-untraced-copies.md) The untraced copies, and a copy whose volume timed out
+- [2683](2683-where-snapshots-spend-their-time.md) Where snapshots spend their time
+- [2700](2700-the-growth-target.md) The growth target: 300 million blocks
+- [2701](2701-outages-against-hdfs.md) Outages against HDFS at 10 million blocks
+- [2702](2702-scenarios-and-calls-at-full-scale.md) The scenarios and the call rate at 95 million blocks
+- [2720](2720-power-loss-and-a-failure-domain.md) A site's power loss and a dead failure domain in the outage matrix
+- [2721](2721-secure-mode-at-full-scale.md) Secure mode at full scale
+- [2722](2722-many-failovers-on-an-overloaded-host.md) Many failovers in a row, on an overloaded host
+- [2770](2770-reproductions-and-guides.md) The reproduction scripts and the guides, once more
+- [2780](2780-final-figures-at-full-scale.md) Commit 9b803cfb against the released version 3 at full scale
+- [2790](2790-the-final-check.md) The final check of feature version 4

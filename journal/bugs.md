@@ -465,3 +465,10 @@ reproduction script. Those are not in this repository. [Design decisions](README
 - [2541](2541-distcp-and-short-blocks.md) The DistCp runbooks failed on short blocks
 - [2500](2500-replica-bounds-under-independent-test.md) Replica bounds and reloads under independent test
 - [2590](2590-the-audit-log-expanded-a-concat.md) The audit log expanded the paths of a refused concat
+- [2680](2680-reserved-keys-and-the-attribute-reserve.md) Bugs: a false "deleted", and a full table that refused what would free it
+- [2682](2682-an-append-that-waited-in-its-socket.md) Bug: an append that had waited in its socket ran after a disconnect
+- [2685](2685-two-planted-bugs-that-were-missed.md) Two planted bugs that the simulator missed
+- [2740](2740-idle-streams-lower-the-priority.md) Bug: idle streams lower the priority of a node's active ones
+- [2750](2750-an-unconfirmed-holder-counted-twice.md) An unconfirmed holder was counted twice
+- [2751](2751-new-replicas-before-the-verdict.md) A new replica is served before its volume's verdict
+- [2760](2760-logging-raced-with-the-start.md) Logging raced with the start

@@ -10,6 +10,7 @@ import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.keelfs.cli.admin.AdminCommand;
 import org.keelfs.cli.backup.BackupCommand;
 import org.keelfs.cli.client.AdminException;
@@ -26,6 +27,7 @@ import org.keelfs.cli.node.LibraryPreloader;
 import org.keelfs.cli.node.MetadataServerCommand;
 import org.keelfs.cli.node.RouterCommand;
 import org.keelfs.cli.node.S3GatewayCommand;
+import org.keelfs.cli.node.ServerArguments;
 import org.keelfs.cli.node.StorageNodeCommand;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.WaitTimeoutException;
@@ -86,10 +88,26 @@ public final class Keelfs {
     private Keelfs() {}
 
     public static void main(String[] arguments) {
+        PrintWriter err = new PrintWriter(System.err, true, UTF_8);
         if (arguments.length > 0 && arguments[0].equals("metadata-server")) {
             LibraryPreloader.startThreads();
+            ServerArguments.tryParse(List.of(arguments)).ifPresent(command -> System.exit(runCommand(command, err)));
         }
-        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), arguments));
+        System.exit(run(new PrintWriter(System.out, true, UTF_8), err, arguments));
+    }
+
+    /** Runs a command that picocli has not parsed, with the same error messages and exit codes. */
+    private static int runCommand(Callable<Integer> command, PrintWriter err) {
+        try {
+            try {
+                return command.call();
+            } catch (Exception error) {
+                return reportError(error, err);
+            }
+        } catch (Exception bug) {
+            bug.printStackTrace(err);
+            return ExitCode.FAILURE;
+        }
     }
 
     /** Runs a command and returns its {@link ExitCode}. */

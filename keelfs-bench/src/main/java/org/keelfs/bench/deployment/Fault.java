@@ -46,6 +46,10 @@ public enum Fault {
     STORAGE_DEAD(Setup.REAL_STORAGE, 0),
     /** The same for one rack of three. */
     RACK_DEAD(Setup.REAL_STORAGE, 0),
+    /** The same, together with the active server, its router and a journal node. */
+    DOMAIN_DEAD(Setup.REAL_STORAGE, 1),
+    /** SIGKILL for every process. They start again in random order. */
+    SITE_POWER_LOSS(Setup.REAL_STORAGE, 1),
     /** One storage node runs for a tenth of each half second, so its heartbeats still arrive. */
     STORAGE_SLOW(Setup.REAL_STORAGE, 0);
 

@@ -34,7 +34,11 @@ final class ClientRouter implements Closeable {
                                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                                 .collect(Collectors.joining(File.pathSeparator)),
                         Keelfs.class.getName(),
-                        List.of("client-router", "--dir=" + cluster.getDirectory(), "--port=" + port.getFirstPort())),
+                        List.of(
+                                "client-router",
+                                "--single-user-machine",
+                                "--dir=" + cluster.getDirectory(),
+                                "--port=" + port.getFirstPort())),
                 directory.resolve("node.log"));
     }
 

@@ -26,7 +26,7 @@ import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.StorageFleet;
-import org.keelfs.bench.load.KerberosHandler;
+import org.keelfs.bench.load.KerberosLogin;
 import org.keelfs.bench.process.CorePartition;
 import org.keelfs.bench.process.Machine;
 import org.keelfs.bench.process.Signals;
@@ -91,6 +91,7 @@ public final class KeelfsDeployment implements Deployment {
     private final StorageFleet<KeelfsStorageHost> fleet;
     private final CorePartition cores;
     private final List<ClientRouter> clientRouters = new ArrayList<>();
+    private Map<String, String> loginSettings = Map.of();
     private @Nullable ServerRelays relays;
     private @Nullable StuckThread stuckThread;
     private long restartsUntilCheckpoints;
@@ -220,21 +221,34 @@ public final class KeelfsDeployment implements Deployment {
     public Map<String, String> getClientSettings() throws IOException {
         Map<String, String> settings =
                 ClientSettings.readSiteFiles(cluster.getDirectory().resolve("client-conf"));
-        if (cluster.getKdc().exists()) {
-            settings.put(
-                    KerberosHandler.KEYTAB_KEY,
-                    cluster.getKdc().getKeytab(DatasetSpec.OWNER).toString());
-            settings.put(
-                    KerberosHandler.CONFIG_FILE_KEY,
-                    cluster.getKdc().getConfigFile().toString());
-        }
+        settings.putAll(getLoginSettings());
         return settings;
     }
 
     /** Starts a router on the load's processors, and returns the client settings that use it. */
     public Map<String, String> startClientRouter() throws IOException {
         clientRouters.add(new ClientRouter(cluster, clientRouters.size()));
-        return clientRouters.getLast().getClientSettings();
+        Map<String, String> settings = new HashMap<>(clientRouters.getLast().getClientSettings());
+        settings.putAll(getLoginSettings());
+        return settings;
+    }
+
+    /** Stops or resumes the KDC of a secure cluster, which clients that have connected must not need. */
+    public void setKdcPaused(boolean paused) throws IOException {
+        if (cluster.getKdc().exists()) {
+            if (paused) {
+                cluster.pause(LocalKdc.NODE_NAME);
+            } else {
+                cluster.resume(LocalKdc.NODE_NAME);
+            }
+        }
+    }
+
+    private Map<String, String> getLoginSettings() throws IOException {
+        if (loginSettings.isEmpty() && cluster.getKdc().exists()) {
+            loginSettings = KerberosLogin.createTicketCache(cluster.getKdc(), DatasetSpec.OWNER);
+        }
+        return loginSettings;
     }
 
     /** Returns the client RPC port of the active server. */

@@ -25,7 +25,6 @@ import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
-import org.apache.hadoop.security.UserGroupInformation;
 import org.keelfs.bench.dataset.Dataset;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.load.ClientFiles.Change;
@@ -48,7 +47,7 @@ final class HadoopClient {
                 () -> new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
         try {
             // Hadoop shares a connection among the clients of one UserGroupInformation instance.
-            client = UserGroupInformation.createRemoteUser(DatasetSpec.OWNER).doAs(factory);
+            client = KerberosLogin.createUser(configuration, DatasetSpec.OWNER).doAs(factory);
         } catch (InterruptedException e) {
             throw new IllegalStateException(e);
         }

@@ -20,21 +20,16 @@ import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto.SaslAuth;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto.SaslState;
-import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.hdfs.rpc.RpcFrames;
+import org.keelfs.reference.client.ClientSettings;
 
 /** Authenticates an {@link RpcClient}'s connection to a secure cluster, and encrypts what follows the preamble. */
 public final class KerberosHandler extends ByteToMessageCodec<ByteBuf> {
-    /** The client settings that name the files for {@link DatasetSpec#OWNER}'s login. */
-    public static final String KEYTAB_KEY = "keelfs.bench.keytab";
-
-    public static final String CONFIG_FILE_KEY = "keelfs.bench.krb5-conf";
-
     private final Subject subject;
     private final List<byte[]> waitingFrames = new ArrayList<>();
     private @Nullable SaslClient mechanism;
@@ -47,16 +42,13 @@ public final class KerberosHandler extends ByteToMessageCodec<ByteBuf> {
 
     /** Returns null unless {@code settings} are those of a secure cluster. */
     static @Nullable Subject logIn(Map<String, String> settings) {
-        String keytab = settings.get(KEYTAB_KEY);
-        if (keytab == null) {
+        if (!settings.containsKey(ClientSettings.KERBEROS_CONFIG_KEY)) {
             return null;
         }
-        System.setProperty("java.security.krb5.conf", Objects.requireNonNull(settings.get(CONFIG_FILE_KEY)));
         Configuration configuration = new Configuration();
         settings.forEach(configuration::set);
-        UserGroupInformation.setConfiguration(configuration);
         try {
-            return UserGroupInformation.loginUserFromKeytabAndReturnUGI(DatasetSpec.OWNER, keytab)
+            return KerberosLogin.createUser(configuration, DatasetSpec.OWNER)
                     .doAs((PrivilegedAction<Subject>) Subject::current);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -150,6 +150,7 @@ final class DatasetTestbed implements Testbed {
             LoadOptions.takeSummary(each, "before " + fault, results);
             each.takeTrace();
         }
+        setKdcPaused(true);
         deployment.getFleet().takeHeartbeatLatencies();
         cpuUsage = new CpuUsage();
         sampler = new UsageSampler(ProcessHandle.current()::descendants);
@@ -195,6 +196,7 @@ final class DatasetTestbed implements Testbed {
 
     @Override
     public void restoreCluster(Fault fault, Map<String, Object> details) throws IOException {
+        setKdcPaused(false);
         if (largeOpens != null) {
             largeOpens.close();
             largeOpens = null;
@@ -244,6 +246,12 @@ final class DatasetTestbed implements Testbed {
             faultMicros = Math.max(faultMicros, keelfs.getLastFaultMicros());
         }
         return FaultProfile.analyzeTrace(Trace.merge(traces), faultMicros, Trace.getNowMicros());
+    }
+
+    private void setKdcPaused(boolean paused) throws IOException {
+        if (deployment instanceof KeelfsDeployment keelfs) {
+            keelfs.setKdcPaused(paused);
+        }
     }
 
     private static boolean affectsRouter(Fault fault) {

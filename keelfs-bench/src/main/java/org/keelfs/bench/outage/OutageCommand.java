@@ -40,6 +40,9 @@ import picocli.CommandLine.Option;
                 "Measures the longest operation of each kind of client in each fault. Prints one JSON line for each"
                         + " fault, then the table, and then the worst cell.")
 public final class OutageCommand extends BenchCommand {
+    private static final List<ClientKind> SECURE_CLIENTS =
+            List.of(ClientKind.GENERATED, ClientKind.PLUGIN, ClientKind.RUST_GENERATED);
+
     /** A cluster that runs elsewhere, and whose faults someone else injects. */
     static final class ExistingCluster {
         @Option(
@@ -153,6 +156,12 @@ public final class OutageCommand extends BenchCommand {
                         .filter(kind -> hasGateway || kind != ClientKind.S3)
                         .toList()
                 : clients.stream().distinct().toList();
+        if ("secure".equals(options.getSettings().get("security.mode"))
+                && !(SECURE_CLIENTS.containsAll(clients)
+                        && selectFaults().stream().allMatch(fault -> fault.getSetup() == Fault.Setup.DATASET))) {
+            throw new ConfigurationException("security.mode=secure needs a --client among " + SECURE_CLIENTS
+                    + ", and a --fault without relays or real storage nodes");
+        }
         OutageMatrix matrix = new OutageMatrix(clients, usesClientRouter, results, getOutput());
         if (existingCluster != null) {
             observeCluster(existingCluster, spec, runDirectory, matrix, results);

@@ -26,6 +26,7 @@ final class OutageMatrix {
     static final String PROFILE_KEY = "profile";
 
     private static final double MIN_INGEST_SHARE = 0.8;
+    private static final double MAX_WRITABLE_SECONDS = 15;
 
     /** Limits in seconds. An infinite one only requires that no operation fails. */
     private record Target(double writeSeconds, double readSeconds) {
@@ -62,6 +63,12 @@ final class OutageMatrix {
     void addRow(Fault fault, Map<ClientKind, Observation> observations, Map<String, Object> details) {
         observationsByFault.put(fault, observations);
         addRow(fault.toString(), observations, details, client -> findTarget(fault, client));
+        if (details.get(SitePowerLoss.WRITABLE_SECONDS_KEY) instanceof Double seconds) {
+            Observation write = new Observation(1, seconds, 0, 0, 0, 0, "");
+            Cell cell = new Cell(fault + ", writable", ClientKind.GENERATED, write, seconds / MAX_WRITABLE_SECONDS);
+            targetedCells.add(cell);
+            table.add(List.of(cell.rowName(), write.formatCell() + (cell.ratio() > 1 ? "*" : "")));
+        }
     }
 
     /** Adds a row for an interval with unknown faults. */
@@ -146,14 +153,15 @@ final class OutageMatrix {
                 .contains(client);
         boolean applies = switch (fault) {
             case DEAD_MACHINE, CUT_OFF, CLIENT_CUT, STORAGE_CUT, DELAY -> usesClientRouter || isConfigured;
-            case STORAGE_DEAD, RACK_DEAD -> isConfigured;
+            case STORAGE_DEAD, RACK_DEAD, DOMAIN_DEAD -> isConfigured;
+            case SITE_POWER_LOSS -> false;
             case STORAGE_SLOW -> client == ClientKind.GENERATED || client == ClientKind.PLUGIN;
             case ROUTER_KILL -> isConfigured || client == ClientKind.JAVA || client == ClientKind.JAVA_3_3;
             case STORAGE_RESTART, STORAGE_PAUSE -> client != ClientKind.GO;
             default -> true;
         };
         Target target = switch (fault) {
-            case CONTROL, STORAGE_SLOW -> new Target(Double.POSITIVE_INFINITY);
+            case CONTROL, STORAGE_SLOW, SITE_POWER_LOSS -> new Target(Double.POSITIVE_INFINITY);
             case COLD_RESTART -> new Target(4, 3.5);
             case SPARE_RESTART -> new Target(2);
             case RESTART_LARGE_OPENS -> addOneSecond(Fault.COLD_RESTART, client, new Target(4, 3.5));
@@ -166,7 +174,7 @@ final class OutageMatrix {
             case ROLLING_RESTART, MEMBER_CHANGES, STORAGE_RESTART -> new Target(1);
             case CLIENT_CUT, STORAGE_CUT, DELAY -> new Target(2);
             case STORAGE_PAUSE -> new Target(3);
-            case STORAGE_DEAD, RACK_DEAD -> new Target(5);
+            case STORAGE_DEAD, RACK_DEAD, DOMAIN_DEAD -> new Target(5);
         };
         return applies ? Optional.of(target) : Optional.empty();
     }

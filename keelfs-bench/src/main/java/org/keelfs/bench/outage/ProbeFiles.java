@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.security.PrivilegedExceptionAction;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.keelfs.bench.dataset.GeneratedContents;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.deployment.Results;
+import org.keelfs.bench.load.KerberosLogin;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.reference.client.ClientKind;
 
@@ -44,7 +46,8 @@ final class ProbeFiles implements Closeable {
         Configuration configuration = new HdfsConfiguration();
         clientSettings.forEach(configuration::set);
         try {
-            fileSystem = FileSystem.newInstance(FileSystem.getDefaultUri(configuration), configuration, userName);
+            fileSystem = KerberosLogin.createUser(configuration, userName)
+                    .doAs((PrivilegedExceptionAction<FileSystem>) () -> FileSystem.newInstance(configuration));
         } catch (InterruptedException _) {
             throw new InterruptedIOException("interrupted while connecting as " + userName);
         }

@@ -53,7 +53,7 @@ final class StorageTestbed implements Testbed {
             settings = Map.of("fs.defaultFS", cluster.clientConfiguration().get("fs.defaultFS"));
         } else {
             // A dead machine has no kernel through which the active server could kill its process.
-            boolean machineDies = fault == Fault.STORAGE_DEAD || fault == Fault.RACK_DEAD;
+            boolean machineDies = fault == Fault.STORAGE_DEAD || fault == Fault.RACK_DEAD || fault == Fault.DOMAIN_DEAD;
             keelfs = LocalCluster.start(
                     clusterDirectory,
                     ClusterSpec.DEFAULT
@@ -108,12 +108,17 @@ final class StorageTestbed implements Testbed {
                     OperatorActions.waitUntilHealthy(local);
                 }
             }
-            case STORAGE_PAUSE, STORAGE_DEAD -> stopNode(0);
-            case RACK_DEAD -> {
-                for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex += RACK_COUNT) {
-                    stopNode(nodeIndex);
+            case STORAGE_PAUSE, STORAGE_DEAD -> stopProcess(getNodeProcess(0));
+            case RACK_DEAD -> stopRack();
+            case DOMAIN_DEAD -> {
+                LocalCluster local = requireNonNull(keelfs);
+                int index = NodeKind.METADATA_SERVER.parseIndex(local.getActiveServerName(), Integer.MAX_VALUE);
+                for (NodeKind kind : List.of(NodeKind.METADATA_SERVER, NodeKind.ROUTER, NodeKind.JOURNAL_NODE)) {
+                    stopProcess(OperatorActions.getProcess(local, kind.getNodeName(index)));
                 }
+                stopRack();
             }
+            case SITE_POWER_LOSS -> SitePowerLoss.measureRecovery(requireNonNull(keelfs), details);
             case STORAGE_SLOW -> measureSlowNode(details);
             default -> throw new IllegalArgumentException(fault + " is not a fault of storage nodes");
         }
@@ -167,8 +172,13 @@ final class StorageTestbed implements Testbed {
         ingestObservation = ingest.getFailures();
     }
 
-    private void stopNode(int nodeIndex) throws IOException {
-        ProcessHandle process = getNodeProcess(nodeIndex);
+    private void stopRack() throws IOException {
+        for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex += RACK_COUNT) {
+            stopProcess(getNodeProcess(nodeIndex));
+        }
+    }
+
+    private void stopProcess(ProcessHandle process) {
         stoppedProcesses.add(process);
         Signals.stopProcess(process);
     }

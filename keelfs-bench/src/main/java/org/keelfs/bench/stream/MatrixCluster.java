@@ -93,9 +93,18 @@ record MatrixCluster(
 
     /** Returns the cluster as a client with the plugin sees it. HDFS's clients stay as they are. */
     DataCluster withPlugin() {
+        return withKeelfsClientSetting("fs.hdfs.impl", KeelFileSystem.class.getName());
+    }
+
+    /** Returns the cluster as a client with {@code client.write-window = 7MiB} sees it. HDFS's clients stay as they are. */
+    DataCluster withDeepWindow() {
+        return withKeelfsClientSetting("dfs.client.write.max-packets-in-flight", "111");
+    }
+
+    private DataCluster withKeelfsClientSetting(String name, String value) {
         Configuration configuration = new Configuration(cluster.clientConfiguration());
         if (system == SystemKind.KEELFS) {
-            configuration.set("fs.hdfs.impl", KeelFileSystem.class.getName());
+            configuration.set(name, value);
         }
         return new DataCluster(configuration, cluster.storageProcesses(), () -> {});
     }

@@ -27,6 +27,7 @@ record MatrixRun(
     enum Workload {
         JAVA,
         JAVA4,
+        DEEP,
         PLUGIN,
         PLUGIN4,
         RCLONE,
@@ -58,6 +59,7 @@ record MatrixRun(
         switch (workload) {
             case JAVA -> runStreams("Java", plain, 1, true);
             case JAVA4 -> runStreams("Java x4", plain, PARALLEL_CLIENT_COUNT, true);
+            case DEEP -> runStreams("Deep window", target.withDeepWindow(), 1, false);
             case PLUGIN -> runStreams("Plugin", target.withPlugin(), 1, false);
             case PLUGIN4 -> runStreams("Plugin x4", target.withPlugin(), PARALLEL_CLIENT_COUNT, false);
             case RCLONE -> runTransfers("rclone", file::writeWithRclone, file::readWithRclone);

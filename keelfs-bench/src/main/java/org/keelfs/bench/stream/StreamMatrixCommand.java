@@ -38,7 +38,7 @@ public final class StreamMatrixCommand implements Callable<Integer> {
             paramLabel = "NAME",
             split = ",",
             description =
-                    "Some of java, java4, plugin, plugin4, rclone, deltalake, http, small, small_plugin, flush and"
+                    "Some of java, java4, deep, plugin, plugin4, rclone, deltalake, http, small, small_plugin, flush and"
                             + " random. Default: all.")
     private Set<Workload> workloads = EnumSet.allOf(Workload.class);
 

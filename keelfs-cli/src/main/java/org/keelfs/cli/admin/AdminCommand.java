@@ -27,6 +27,7 @@ import picocli.CommandLine.Command;
             TrustJournalCommand.class,
             UpgradeCommand.class,
             SnapshotsCommand.class,
+            WatchesCommand.class,
             S3Command.class,
             SecretCommand.class,
             ReloadCommand.class,

@@ -123,6 +123,9 @@ record AuditEntry(
                                     call.request().getPrefix()));
                 case ClientRequest.CheckUpload call ->
                     new Action("checkAccess", formatPath(call.request().getName()));
+                case ClientRequest.StageObject call ->
+                    new Action(
+                            "checkAccess", formatPath(call.request().getCommit().getName()));
                 case ClientRequest.StartUpload call ->
                     new Action("startUpload", formatPath(call.request().getName()));
                 case ClientRequest.CommitObject call ->

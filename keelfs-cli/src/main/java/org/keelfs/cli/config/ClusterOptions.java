@@ -23,6 +23,14 @@ public final class ClusterOptions {
             description = "A cluster's configuration file. Without --dir or --config: the variable KEELFS_CONFIG.")
     private @Nullable Path file;
 
+    /** For picocli. */
+    public ClusterOptions() {}
+
+    public ClusterOptions(@Nullable Path directory, @Nullable Path file) {
+        this.directory = directory;
+        this.file = file;
+    }
+
     /** Returns the configuration file of the local cluster in {@code directory}, which must exist. */
     public static Path getConfigurationFile(Path directory) {
         Path configurationFile = directory.resolve(CONFIGURATION_FILE_NAME);

@@ -85,6 +85,7 @@ public final class TrainCommand implements Callable<Integer> {
                 .withSettings(Map.of(SafeModeSettings.GRACE_PERIOD.name(), "0s"));
         try (LocalCluster cluster = LocalCluster.start(directory, clusterSpec);
                 CheckedLoad load = new CheckedLoad(cluster)) {
+            createCheckpointedFiles(cluster);
             // The trained server then starts as a real one does: from a checkpoint with layers, a log and reports.
             for (int index = 0; index < CHECKPOINT_COUNT; index++) {
                 runLoad(cluster, ITERATIONS_PER_CHECKPOINT);
@@ -133,6 +134,17 @@ public final class TrainCommand implements Callable<Integer> {
         Files.move(Files.copy(trainedFile, cacheFile.resolveSibling("training.tmp"), REPLACE_EXISTING), cacheFile);
         PathUtils.deleteDirectory(directory);
         return cacheFile;
+    }
+
+    /** Only the blocks of a checkpoint are reported in slot groups, and {@link #runLoad} deletes its own. */
+    private static void createCheckpointedFiles(LocalCluster cluster) throws IOException {
+        try (FileSystem fileSystem = cluster.createFileSystem()) {
+            for (int index = 0; index < FILES_PER_CLIENT; index++) {
+                try (OutputStream output = fileSystem.create(new org.apache.hadoop.fs.Path("/checkpointed/" + index))) {
+                    output.write(index);
+                }
+            }
+        }
     }
 
     /** Puts the classes and branches of a standby, a handover and a promotion into the cache. */

@@ -17,7 +17,9 @@ import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.warmup.LoopbackRouter;
+import org.keelfs.hdfs.warmup.ProbeResponder;
 import org.keelfs.hdfs.warmup.WarmUpClient;
+import org.keelfs.journal.client.JournalWarmUp;
 import org.keelfs.metadata.server.ScratchServer;
 import org.keelfs.metadata.table.NativeTableMemory;
 
@@ -32,6 +34,7 @@ record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops, Confi
     private static final Configuration CONFIGURATION =
             Configuration.of(Map.of(ClusterSettings.CLUSTER_ID.name(), "scratch"));
     private static final int CLIENT_COUNT = 8;
+    private static final int COMMITS_PER_ROUND = 4;
 
     /**
      * Blocks until {@code roundCount} rounds of {@link WarmUpClient#runRound} have ended or {@code isCancelled} holds,
@@ -43,16 +46,20 @@ record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops, Confi
                         () -> new ScratchServer(runtime, loop, new NativeTableMemory()), loop)
                 .join();
         try (ScratchAuditLog auditLog = new ScratchAuditLog();
+                ProbeResponder probes = new ProbeResponder();
                 LoopbackRouter frontEnd = new LoopbackRouter(
                         rpcEventLoops,
                         CONFIGURATION,
                         NameNodeProtocols.createFileSystemProtocol(
                                 CONFIGURATION,
                                 auditLog.addAuditLog(
-                                        MetadataServerCommand.addClientLayers(server.getClientService()),
+                                        MetadataServerCommand.addClientLayers(
+                                                server.getClientService(), probes.getAddress()),
                                         serverConfiguration)),
                         SecuritySettings.isSecure(serverConfiguration))) {
             runClients(frontEnd, roundCount, isCancelled);
+            JournalWarmUp.runCommits(runtime, loop, COMMITS_PER_ROUND * roundCount, isCancelled)
+                    .join();
             return frontEnd.getCallCount();
         } finally {
             CompletableFuture.runAsync(server::close, loop).join();

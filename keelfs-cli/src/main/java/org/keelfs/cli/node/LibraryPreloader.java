@@ -28,8 +28,20 @@ public final class LibraryPreloader {
                 .forEach(task -> Thread.ofPlatform().name("preload").daemon().start(task));
     }
 
+    /**
+     * Returns when logging is initialized. While another thread initializes it, SLF4J returns substitute loggers, which have no
+     * level and are not Logback's (journal/2760).
+     */
+    @SuppressWarnings("LockOnNonEnclosingClassLiteral")
+    static void awaitLogging() {
+        // The initializing thread holds this monitor.
+        synchronized (LoggerFactory.class) {
+            LoggerFactory.getILoggerFactory();
+        }
+    }
+
     private static void loadLoggingAndNetty() {
-        LoggerFactory.getILoggerFactory();
+        awaitLogging();
         var group = NettyTransport.createGroup("preload", 1);
         EpollSocketChannel channel = new EpollSocketChannel();
         var _ = group.register(channel).addListener(_ -> {

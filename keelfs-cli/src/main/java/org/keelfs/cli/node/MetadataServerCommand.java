@@ -21,6 +21,7 @@ import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.SecuritySettings;
 import org.keelfs.core.libc.TeardownProcess;
+import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.core.netty.ProcessRuntime;
@@ -69,20 +70,40 @@ public final class MetadataServerCommand extends NodeCommand {
     @Spec
     private CommandSpec command;
 
+    /** Null if picocli has parsed the command line. */
+    private @Nullable List<String> programArguments;
+
+    private final CheckpointPrefetcher prefetcher = new CheckpointPrefetcher();
+
     /** Whether this process has finished the warm-up of a spare. */
     private boolean isWarm;
 
     private Duration uptimeAsSpare = Duration.ZERO;
     private volatile @Nullable SpareLauncher spareLauncher;
 
+    /** For picocli. */
+    public MetadataServerCommand() {}
+
+    MetadataServerCommand(NodeOptions node, boolean behindRouter, List<String> programArguments) {
+        super(node);
+        this.behindRouter = behindRouter;
+        this.programArguments = programArguments;
+    }
+
     @Override
     void awaitStart(NodeOptions node) throws IOException {
         Optional<SpareProcess> spare = SpareProcess.findInEnvironment();
         if (spare.isPresent()) {
+            LibraryPreloader.awaitLogging();
             isWarm = spare.get()
                     .awaitTakeover(isCancelled -> ServerWarmUp.warmUpSpare(node.loadConfiguration(), isCancelled));
             uptimeAsSpare = getUptime();
         }
+    }
+
+    @Override
+    void prefetchFiles(Configuration configuration, String name) {
+        prefetcher.startThreads(NodeSettings.getDirectory(configuration, name));
     }
 
     /** The restarted server would not know this spare process, which would then take over after a deliberate stop. */
@@ -113,11 +134,13 @@ public final class MetadataServerCommand extends NodeCommand {
                 // Storage nodes of feature version 3 have no secure mode.
                 SecuritySettings.isSecure(configuration) ? null : new DataPortMembers(tokens));
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::failPendingCalls));
+        // From then on, the load's own threads keep the disk busy.
+        var _ = server.getTimeline().awaitMilestone(Milestone.BLOCKS_LOADED).thenRun(prefetcher::stopThreads);
         GroupResolver groups = new GroupResolver(configuration);
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
-                        addClientLayers(server.getClientService()),
+                        addClientLayers(server.getClientService(), /* probeAddress= */ null),
                         configuration,
                         NodeSettings.getDirectory(configuration, name),
                         getHeldDirectoryPath(runtime)),
@@ -154,7 +177,9 @@ public final class MetadataServerCommand extends NodeCommand {
                 .thenRunAsync(MetadataServerCommand::startTeardownProcess, runtime.getWorkerPool("teardown", 1));
         if (configuration.get(NodeSettings.SPARE_PROCESS)) {
             spareLauncher = SpareLauncher.start(
-                    command.root().commandLine().getParseResult().originalArgs(),
+                    programArguments != null
+                            ? programArguments
+                            : command.root().commandLine().getParseResult().originalArgs(),
                     server.getTimeline().awaitMilestone(Milestone.LOG_REPLAYED));
         }
         rpcEventLoops.forEach(server.getHealthMonitor()::watchNetworkThread);
@@ -174,9 +199,13 @@ public final class MetadataServerCommand extends NodeCommand {
         }
     }
 
-    /** Returns {@code service} behind the layers that adapt calls to their client's profile. */
-    static ClientService addClientLayers(ClientService service) {
-        return new ReaderTracker(new FirstMemberSelector(service));
+    /**
+     * Returns {@code service} behind the layers that adapt calls to their client's profile.
+     *
+     * @param probeAddress receives the probes in place of the storage nodes, unless it is null
+     */
+    static ClientService addClientLayers(ClientService service, @Nullable NodeAddress probeAddress) {
+        return new ReaderTracker(new FirstMemberSelector(service, probeAddress));
     }
 
     private MetadataServer startServer(ServerContext context, Runnable clientDisconnector) throws IOException {

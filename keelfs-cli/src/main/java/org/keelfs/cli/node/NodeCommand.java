@@ -39,6 +39,13 @@ abstract class NodeCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions node;
 
+    /** For picocli. */
+    NodeCommand() {}
+
+    NodeCommand(NodeOptions node) {
+        this.node = node;
+    }
+
     abstract NodeKind getKind();
 
     /** Starts the node on the runtime's threads. */
@@ -47,6 +54,9 @@ abstract class NodeCommand implements Callable<Integer> {
 
     /** Returns when this process may read its configuration and start the node. */
     void awaitStart(NodeOptions options) throws IOException {}
+
+    /** Starts reading the files that the start will need. The node's directory is not locked yet, and may be missing. */
+    void prefetchFiles(Configuration configuration, String name) {}
 
     /** Ends the child processes that would outlive a restart by {@link DirectoryWatcher}. Called on any thread. */
     void prepareRestart() {}
@@ -61,6 +71,8 @@ abstract class NodeCommand implements Callable<Integer> {
                             + "; expected a name such as " + getKind().getNodeName(0));
         }
         NodeAddress address = NodeSettings.getAddress(configuration, node.getName());
+        prefetchFiles(configuration, node.getName());
+        LibraryPreloader.awaitLogging();
         // An address that may not be served is refused before the node touches its disks or joins the cluster.
         StartupWaits.awaitLocalHost(address.host(), configuration);
         LOG.info(

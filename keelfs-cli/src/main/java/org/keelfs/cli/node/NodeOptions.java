@@ -27,6 +27,15 @@ public final class NodeOptions {
             description = "Overrides a setting on this node, such as storage.volumes.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
+    /** For picocli. */
+    public NodeOptions() {}
+
+    NodeOptions(ClusterOptions cluster, String name, Map<String, String> overrides) {
+        this.cluster = cluster;
+        this.name = name;
+        this.overrides = overrides;
+    }
+
     public Configuration loadConfiguration() {
         AllSettings.validate(new Configuration("--set", overrides));
         return cluster.loadConfiguration(overrides);

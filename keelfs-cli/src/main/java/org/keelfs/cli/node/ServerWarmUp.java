@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.support.Polling;
@@ -31,7 +32,17 @@ final class ServerWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(ServerWarmUp.class);
 
     private static final int SPARE_RPC_THREAD_COUNT = 2;
+
+    /**
+     * The JVM optimizes a method that the training run left unoptimized only after 55,000 calls, and an idle compiler would
+     * otherwise profile it during the real sweep (journal/2600).
+     */
+    private static final int SPARE_SWEEPS_PER_ROUND = 2;
+
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** A restart's first write comes within this time of the replay, and the call warm-up would only slow its backlog. */
+    private static final Duration CALL_WARM_UP_DELAY = Duration.ofSeconds(1);
 
     private final NodeRuntime runtime;
     private final Configuration configuration;
@@ -55,6 +66,9 @@ final class ServerWarmUp {
             var _ = NodeTls.load(configuration);
             warmUp.startLoadWarmUps();
             warmUp.runCalls(rpcEventLoops, warmUp.roundCount, isCancelled);
+            try (NativeTableMemory memory = new NativeTableMemory()) {
+                ReportWarmUp.runSweeps(memory, SPARE_SWEEPS_PER_ROUND * warmUp.roundCount, isCancelled);
+            }
             CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
             AtomicLong compilationMillis = new AtomicLong(-1);
             Polling.waitUntil(Polling.NO_TIMEOUT, COMPILER_POLL_INTERVAL, "the JIT compiler", () -> {
@@ -87,6 +101,9 @@ final class ServerWarmUp {
         runtime.getWorkerPool("warm-up", 1).execute(() -> {
             BooleanSupplier hasWritten = timeline.awaitMilestone(Milestone.FIRST_WRITE)::isDone;
             timeline.awaitMilestone(Milestone.LOG_REPLAYED).join();
+            if (roundCount > 0) {
+                LockSupport.parkNanos(CALL_WARM_UP_DELAY.toNanos());
+            }
             runCalls(rpcEventLoops, roundCount, hasWritten);
             if (isEnabled) {
                 server.getContext().getApplyLoop().execute(() -> timeline.recordMilestone(Milestone.WARMED_UP));

@@ -58,6 +58,7 @@ public final class StorageNodeCommand extends NodeCommand {
         // Every order, copy and incremental report waits for this one thread, while each client has its own.
         runtime.getEventLoop("control").raisePriority();
         HeapTrimmer.start(runtime.getEventLoop("control"));
+        new EarlyCollector(runtime.getEventLoop("control"), dataPort::getRequestCount).checkEden();
         return new StorageMonitor(node, store, dataPort);
     }
 }

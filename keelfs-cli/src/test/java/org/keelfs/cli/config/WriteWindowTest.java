@@ -15,11 +15,11 @@ class WriteWindowTest {
 
         assertThat(WriteWindow.getMaxPacketsInFlight(configuration)).isEqualTo(5);
         assertThat(WriteWindow.findAdvice(configuration).orElseThrow())
-                .contains("384KiB", "plugin", "net.core.wmem_max = 4194304", "client.write-window = 6400KiB");
+                .contains("384KiB", "plugin", "net.core.wmem_max = 4194304", "client.write-window = 7MiB");
     }
 
     @ParameterizedTest
-    @CsvSource({"5MiB, 79", "6400KiB, 99", "1GiB, 100"})
+    @CsvSource({"5MiB, 79", "7MiB, 111", "1GiB, 111"})
     void configuredWindowIsLimitedBySendBufferAndNeedsNoAdvice(String window, int expectedPacketCount) {
         Configuration configuration = Configuration.of(Map.of("client.write-window", window));
 

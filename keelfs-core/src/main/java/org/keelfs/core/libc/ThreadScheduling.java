@@ -56,10 +56,13 @@ public final class ThreadScheduling {
         replacePolicy(SCHED_IDLE, SCHED_OTHER);
     }
 
-    /** Sets the nice value of the JIT compiler's threads. A negative one has no effect without the privilege. */
-    public static void setCompilerNiceValue(int niceValue) {
+    /**
+     * Sets the nice value of the running threads whose names start with {@code namePrefix}, which has at most 15 bytes. A negative
+     * one has no effect without the privilege.
+     */
+    public static void setNiceValue(String namePrefix, int niceValue) {
         for (int threadId : listThreadIds()) {
-            if (readThreadName(threadId).contains(" CompilerThre")) {
+            if (readThreadName(threadId).startsWith(namePrefix)) {
                 try {
                     int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue);
                 } catch (Throwable e) {

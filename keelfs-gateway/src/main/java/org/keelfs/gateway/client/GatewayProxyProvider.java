@@ -155,7 +155,8 @@ public final class GatewayProxyProvider implements FailoverProxyProvider<ClientP
                         : BlockLists.fetchBlocks(
                                 server, (String) arguments[0], (long) arguments[1], (long) arguments[2]);
             }
-            return forwardCall(server, method, arguments);
+            Object mergedResult = MergedWriteCalls.findResult(method.getName(), arguments);
+            return mergedResult != null ? mergedResult : forwardCall(server, method, arguments);
         }
     }
 

@@ -5,7 +5,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
@@ -36,7 +35,6 @@ import org.keelfs.metadata.namespace.tree.DirectoryTree;
 /** Stores a request's body. */
 public final class Uploads {
     private static final int BUFFER_BYTES = 64 << 10;
-    private static final Duration MAX_UNCHECKED_WAIT = Duration.ofMillis(500);
 
     /** More than Linux's socket buffers hold of a body that has not been read. */
     private static final int READ_AHEAD_BYTES = 5 << 20;
@@ -167,18 +165,18 @@ public final class Uploads {
         try {
             output = fileSystem.append(path);
             RequestRetries.CURRENT.get().markEffect();
-            output.write(readAheadAfterWait(body, connection));
+            output.write(readAhead(body, connection));
             copyBody(body, output, connection);
         } finally {
             IOUtils.closeStreams(output, fileSystem);
         }
     }
 
-    /** Returns the start of the body of a request that has waited, and fails if its client has disconnected meanwhile. */
-    private static byte[] readAheadAfterWait(InputStream body, ClientConnection connection) throws IOException {
-        if (connection.getRequestAge().compareTo(MAX_UNCHECKED_WAIT) < 0) {
-            return new byte[0];
-        }
+    /**
+     * Returns the start of the body, and fails if the client has disconnected. The request's age cannot rule that out, because it
+     * omits the wait in the socket.
+     */
+    private static byte[] readAhead(InputStream body, ClientConnection connection) throws IOException {
         byte[] bytes = body.readNBytes(READ_AHEAD_BYTES);
         if (bytes.length < READ_AHEAD_BYTES) {
             connection.markBodyRead();

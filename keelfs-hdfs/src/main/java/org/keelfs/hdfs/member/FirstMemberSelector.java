@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.transfer.WireFormat;
 import org.keelfs.metadata.api.AppendResult;
@@ -37,14 +39,17 @@ public final class FirstMemberSelector implements ClientService {
 
     private final ClientService delegate;
     private final int probeTimeoutMillis;
+    private final @Nullable NodeAddress probeAddress;
     private final Map<NodeLocation, CompletableFuture<Boolean>> runningProbes = new ConcurrentHashMap<>();
 
-    public FirstMemberSelector(ClientService delegate) {
-        this(delegate, PROBE_TIMEOUT);
+    /** Unless {@code probeAddress} is null, it receives every probe, for a warm-up whose storage nodes do not exist. */
+    public FirstMemberSelector(ClientService delegate, @Nullable NodeAddress probeAddress) {
+        this(delegate, PROBE_TIMEOUT, probeAddress);
     }
 
-    public FirstMemberSelector(ClientService delegate, Duration probeTimeout) {
+    public FirstMemberSelector(ClientService delegate, Duration probeTimeout, @Nullable NodeAddress probeAddress) {
         this.delegate = delegate;
+        this.probeAddress = probeAddress;
         this.probeTimeoutMillis = Math.toIntExact(probeTimeout.toMillis());
     }
 
@@ -95,7 +100,9 @@ public final class FirstMemberSelector implements ClientService {
     private boolean sendProbe(NodeLocation node) {
         try {
             DataPortClient.sendRequest(
-                    new NodeAddress(node.host(), node.transferPort()), WireFormat.encodeProbe(), probeTimeoutMillis);
+                    Objects.requireNonNullElse(probeAddress, new NodeAddress(node.host(), node.transferPort())),
+                    WireFormat.encodeProbe(),
+                    probeTimeoutMillis);
             return true;
         } catch (IOException e) {
             LOG.debug("{} does not answer a probe: {}", node.name(), e.toString());

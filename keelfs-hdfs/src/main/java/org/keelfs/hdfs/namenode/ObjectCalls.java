@@ -16,6 +16,7 @@ import org.keelfs.metadata.s3.proto.DeleteObjectRequest;
 import org.keelfs.metadata.s3.proto.ListObjectsRequest;
 import org.keelfs.metadata.s3.proto.ListUploadsRequest;
 import org.keelfs.metadata.s3.proto.OpenObjectRequest;
+import org.keelfs.metadata.s3.proto.StageObjectRequest;
 import org.keelfs.metadata.s3.proto.StartUploadRequest;
 
 /**
@@ -28,6 +29,11 @@ public final class ObjectCalls {
 
     /** The field that follows the status in the response of {@code getObject}: a {@code LocatedBlocksProto}. */
     public static final int BLOCKS_FIELD_NUMBER = 2;
+
+    /** The fields of the response of {@code stageObject}: an {@code HdfsFileStatusProto}, and an optional {@code LocatedBlockProto}. */
+    public static final int STAGED_STATUS_FIELD_NUMBER = 3;
+
+    public static final int FIRST_BLOCK_FIELD_NUMBER = 4;
 
     private final CallRouter router;
 
@@ -58,6 +64,16 @@ public final class ObjectCalls {
                 "startUpload",
                 BytesValue.parser(),
                 request -> new ClientRequest.StartUpload(parseRequest(StartUploadRequest.parser(), request)));
+        router.addFieldMethod(
+                "stageObject",
+                BytesValue.parser(),
+                request -> new ClientRequest.StageObject(parseRequest(StageObjectRequest.parser(), request)),
+                (output, staged) -> {
+                    encoder.writeStatus(output, STAGED_STATUS_FIELD_NUMBER, staged.status());
+                    if (staged.firstBlock() != null) {
+                        encoder.writeBlock(output, FIRST_BLOCK_FIELD_NUMBER, staged.firstBlock());
+                    }
+                });
         router.addFieldMethod(
                 "commitObject",
                 BytesValue.parser(),

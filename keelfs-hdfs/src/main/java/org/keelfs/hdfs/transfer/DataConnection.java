@@ -50,7 +50,7 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
         }
         int operation = socket.readByte();
         if (operation != WireFormat.PROBE) {
-            TransferThreads.lowerPriority();
+            context.threads().lowerPriority();
         }
         switch (operation) {
             case WireFormat.READ_BLOCK -> {

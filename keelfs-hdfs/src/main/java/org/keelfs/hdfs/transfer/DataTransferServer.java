@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.keelfs.core.config.ClusterSecret;
@@ -52,7 +51,7 @@ public final class DataTransferServer implements Closeable {
     private final SampleWindow checkDelays = new SampleWindow(Duration.ofSeconds(2));
     private final BufferPool buffers = new BufferPool();
     private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
-    private final Executor threads = new TransferThreads();
+    private final TransferThreads threads = new TransferThreads();
 
     @SuppressWarnings("ThreadPriorityCheck") // The node's JVM options map priorities to nice values.
     public DataTransferServer(Configuration configuration) throws IOException {
@@ -136,6 +135,7 @@ public final class DataTransferServer implements Closeable {
     }
 
     private void runChecks() {
+        threads.updatePriorities();
         idleConnections.closeExpired(watchdog.getNowMillis());
         try {
             watchdog.checkSockets();

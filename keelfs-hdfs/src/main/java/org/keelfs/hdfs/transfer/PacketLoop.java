@@ -320,7 +320,7 @@ final class PacketLoop {
         if (!ackThreadStarted) {
             ackThreadStarted = true;
             context.threads().execute(() -> {
-                TransferThreads.lowerPriority();
+                context.threads().lowerPriority();
                 acks.relayAcks(next);
             });
         }

@@ -83,7 +83,7 @@ final class PeerMonitor {
     private volatile DataPathStatus publishedStatus = DataPathStatus.getDefaultInstance();
     private long answeredProbeCount;
     private long suspicionDeadlineNanos;
-    private boolean localNodeUnreachable;
+    private volatile boolean localNodeUnreachable;
 
     PeerMonitor(SocketWatchdog watchdog, DataHandshake handshake, Executor threads, IntSupplier writeCount) {
         this.writeCount = writeCount;
@@ -142,14 +142,18 @@ final class PeerMonitor {
         return fasterCount * 2 > recentTargets.size();
     }
 
-    /** Records whether the active server suspects this node as UNREACHABLE. */
-    synchronized void setLocalNodeUnreachable(boolean unreachable) {
-        localNodeUnreachable = unreachable;
-        notifyAll();
+    /** Records whether the active server suspects this node as UNREACHABLE. Heartbeats call it, so only a change takes the lock. */
+    void setLocalNodeUnreachable(boolean unreachable) {
+        if (unreachable != localNodeUnreachable) {
+            synchronized (this) {
+                localNodeUnreachable = unreachable;
+                notifyAll();
+            }
+        }
     }
 
     /** Returns whether a failed connection to a peer counts as this node's failure. */
-    synchronized boolean isLocalNodeUnreachable() {
+    boolean isLocalNodeUnreachable() {
         return localNodeUnreachable;
     }
 

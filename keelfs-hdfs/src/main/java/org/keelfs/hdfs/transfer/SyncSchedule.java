@@ -14,7 +14,7 @@ final class SyncSchedule {
     /** One sync covers all packets that have arrived. Further ones defer it, and so the acks, for at most this long. */
     private static final long MAX_DEFERRAL_NANOS = Duration.ofMillis(50).toNanos();
 
-    private static final long MAX_SUCCESSOR_TIMEOUT_MILLIS = 10;
+    private static final int MAX_SUCCESSOR_TIMEOUT_MILLIS = 10;
 
     /** Fewer than the six packets of the smallest window, so that a sender keeps sending. */
     private static final int MAX_EARLY_ACK_BATCH_COUNT = 4;
@@ -91,7 +91,7 @@ final class SyncSchedule {
 
     /**
      * Returns how long a sync should wait for the successor of {@code packet}, so that it covers the sender's whole window. None follows a
-     * short packet, which ends a flush, or a full window. A flush that ends exactly on a packet boundary takes half a sync longer at most.
+     * short packet, which ends a flush, or a full window. A flush that ends exactly on a packet boundary takes half a sync, or 1 ms, longer.
      */
     int getSuccessorTimeoutMillis(Packet packet) {
         boolean expectsSuccessor = syncsEveryPacket
@@ -100,9 +100,7 @@ final class SyncSchedule {
                 && !packet.header().getSyncBlock()
                 && unsyncedPacketCount != windowPacketCount;
         return expectsSuccessor
-                ? (int) Math.min(
-                        MAX_SUCCESSOR_TIMEOUT_MILLIS,
-                        Duration.ofNanos(lastSyncNanos / 2).toMillis())
+                ? Math.clamp(Duration.ofNanos(lastSyncNanos / 2).toMillis(), 1, MAX_SUCCESSOR_TIMEOUT_MILLIS)
                 : 0;
     }
 

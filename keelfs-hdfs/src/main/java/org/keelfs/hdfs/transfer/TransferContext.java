@@ -2,7 +2,6 @@ package org.keelfs.hdfs.transfer;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import org.keelfs.hdfs.rpc.TrustedNetworks;
 
 /**
@@ -19,7 +18,7 @@ record TransferContext(
         SocketWatchdog watchdog,
         IdleConnections idleConnections,
         BufferPool buffers,
-        Executor threads,
+        TransferThreads threads,
         PeerMonitor peers,
         DiskMonitor disks,
         RequestLimiter reads,
@@ -38,7 +37,7 @@ record TransferContext(
             SocketWatchdog watchdog,
             IdleConnections idleConnections,
             BufferPool buffers,
-            Executor threads,
+            TransferThreads threads,
             PeerMonitor peers) {
         this(
                 replicas,

@@ -15,16 +15,20 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Create
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.FsyncRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetContentSummaryRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename2RequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewLeaseRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetPermissionRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetTimesRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdateBlockForPipelineRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CryptoProtocolVersionProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
@@ -46,6 +50,9 @@ public final class WarmUpClient implements AutoCloseable {
     /** Enough for the server to share the file's block list among its readers. */
     private static final int LARGE_FILE_BLOCK_COUNT = 80;
 
+    /** What Hadoop's client requests without the generated configuration. */
+    private static final long DEFAULT_PREFETCH_LENGTH = 10 * ScratchServer.BLOCK_LENGTH;
+
     private static final int BURST_CALL_COUNT = 64;
     private static final List<WarmUpProfile> JAVA_PROFILES =
             List.of(WarmUpProfile.CONFIGURED_JAVA, WarmUpProfile.JAVA, WarmUpProfile.JAVA_ON_RUST_PORT);
@@ -55,7 +62,7 @@ public final class WarmUpClient implements AutoCloseable {
     private WarmUpConnection connection;
     private int roundCount;
     private final SplittableRandom random;
-    private final String clientName;
+    private final String writerSuffix;
     private final String largeFile;
     private final List<String> directories = new ArrayList<>();
     private final List<String> files = new ArrayList<>();
@@ -63,7 +70,7 @@ public final class WarmUpClient implements AutoCloseable {
     /** Creates a client of {@code router}. Clients 0 and 1 are the superuser. */
     public WarmUpClient(LoopbackRouter router, int clientIndex) throws IOException {
         random = new SplittableRandom(clientIndex);
-        clientName = "DFSClient_warm-up_" + clientIndex;
+        writerSuffix = "warm-up_" + clientIndex;
         for (WarmUpProfile profile : WarmUpProfile.values()) {
             WarmUpConnection newConnection = new WarmUpConnection(
                     router.getAddress(profile.getPort()),
@@ -90,16 +97,17 @@ public final class WarmUpClient implements AutoCloseable {
     /** Makes each kind of call about once, on a new connection. */
     public void runRound() throws IOException {
         if (roundCount++ == 0) {
-            writeFile(largeFile, LARGE_FILE_BLOCK_COUNT);
+            writeFile(largeFile, LARGE_FILE_BLOCK_COUNT, javaProfile);
         }
         WarmUpProfile profile = drawProfile();
         // A change would reveal an ambiguous client as Java.
-        connection = getConnection(profile == WarmUpProfile.JAVA_OR_RUST ? javaProfile : profile);
+        WarmUpProfile writer = profile == WarmUpProfile.JAVA_OR_RUST ? javaProfile : profile;
+        connection = getConnection(writer);
         String parent = drawElement(directories);
         String directory = drawPath(countComponents(parent) < MAX_DEPTH ? parent : directories.getFirst());
         createDirectory(directory, 0755);
         String file = drawPath(random.nextBoolean() ? directory : drawElement(directories));
-        writeFile(file, isRare() ? 1 + random.nextInt(MAX_BLOCK_COUNT) : 1);
+        writeFile(file, isRare() ? 1 + random.nextInt(MAX_BLOCK_COUNT) : 1, writer);
         setPermission(file);
         if (isRare()) {
             setTimes(file);
@@ -123,8 +131,9 @@ public final class WarmUpClient implements AutoCloseable {
         if (random.nextBoolean()) {
             deleteFile(files.remove(random.nextInt(files.size())));
         }
-        MessageLite renewal =
-                RenewLeaseRequestProto.newBuilder().setClientName(clientName).build();
+        MessageLite renewal = RenewLeaseRequestProto.newBuilder()
+                .setClientName(getWriterName(javaProfile))
+                .build();
         if (isRare()) {
             connection.call("renewLease", renewal);
             connection.call("getServerDefaults", GetServerDefaultsRequestProto.getDefaultInstance());
@@ -153,6 +162,10 @@ public final class WarmUpClient implements AutoCloseable {
 
     private WarmUpConnection getConnection(WarmUpProfile profile) {
         return Objects.requireNonNull(connections.get(profile));
+    }
+
+    private String getWriterName(WarmUpProfile profile) {
+        return profile.getWriterPrefix() + writerSuffix;
     }
 
     private WarmUpProfile drawProfile() {
@@ -196,6 +209,11 @@ public final class WarmUpClient implements AutoCloseable {
                         .setNeedLocation(isRare())
                         .build());
         if (isRare()) {
+            connection.call(
+                    "getContentSummary",
+                    GetContentSummaryRequestProto.newBuilder()
+                            .setPath(drawElement(files))
+                            .build());
             try {
                 readFile(drawPath(drawElement(directories)), profile);
             } catch (WarmUpConnection.RemoteFailure _) {
@@ -208,10 +226,11 @@ public final class WarmUpClient implements AutoCloseable {
         long offset = isRare() ? ScratchServer.BLOCK_LENGTH : 0;
         // Most files have one block, and a stream's range beyond the end is refused.
         boolean fromStream = !isRare() && offset == 0;
+        long prefetchLength = javaProfile != WarmUpProfile.CONFIGURED_JAVA && random.nextBoolean()
+                ? DEFAULT_PREFETCH_LENGTH
+                : GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH;
         connection.call(
-                "getBlockLocations",
-                createOpenRequest(
-                        path, offset, fromStream ? GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH : Long.MAX_VALUE));
+                "getBlockLocations", createOpenRequest(path, offset, fromStream ? prefetchLength : Long.MAX_VALUE));
     }
 
     private static MessageLite createOpenRequest(String path, long offset, long length) {
@@ -222,17 +241,20 @@ public final class WarmUpClient implements AutoCloseable {
                 .build();
     }
 
-    private void writeFile(String path, int blockCount) throws IOException {
+    private void writeFile(String path, int blockCount, WarmUpProfile writer) throws IOException {
+        String clientName = getWriterName(writer);
         CreateRequestProto.Builder create = CreateRequestProto.newBuilder()
                 .setSrc(path)
                 .setMasked(encodePermission(0644))
                 .setClientName(clientName)
                 .setCreateFlag(
                         CreateFlagProto.CREATE_VALUE | (random.nextBoolean() ? CreateFlagProto.OVERWRITE_VALUE : 0))
-                .setCreateParent(true)
+                .setCreateParent(writer != WarmUpProfile.GO)
                 .setReplication(isRare() ? 1 + random.nextInt(2) : 3)
-                .setBlockSize(ScratchServer.BLOCK_LENGTH * (blockCount == 1 ? 2 : 1))
-                .addCryptoProtocolVersion(CryptoProtocolVersionProto.ENCRYPTION_ZONES);
+                .setBlockSize(ScratchServer.BLOCK_LENGTH * (blockCount == 1 ? 2 : 1));
+        if (writer == javaProfile) {
+            create.addCryptoProtocolVersion(CryptoProtocolVersionProto.ENCRYPTION_ZONES);
+        }
         if (random.nextBoolean()) {
             create.setUnmasked(encodePermission(0666));
         }
@@ -248,8 +270,25 @@ public final class WarmUpClient implements AutoCloseable {
                     .getBlock()
                     .getB();
             addition.setPrevious(block.toBuilder().setNumBytes(ScratchServer.BLOCK_LENGTH));
+            if (writer == WarmUpProfile.GO && random.nextBoolean()) {
+                // Go makes this call at the end of a full block, and ignores the new stamp.
+                sendChange(
+                        "updateBlockForPipeline",
+                        UpdateBlockForPipelineRequestProto.newBuilder()
+                                .setBlock(addition.getPrevious())
+                                .setClientName(clientName)
+                                .build());
+            }
         }
         if (isRare() && isJavaConnection()) {
+            sendChange(
+                    "fsync",
+                    FsyncRequestProto.newBuilder()
+                            .setSrc(path)
+                            .setClient(clientName)
+                            .setFileId(fileId)
+                            .setLastBlockLength(random.nextBoolean() ? -1 : ScratchServer.BLOCK_LENGTH)
+                            .build());
             openFile(path);
         }
         sendChange(
@@ -293,6 +332,15 @@ public final class WarmUpClient implements AutoCloseable {
     }
 
     private void renameFile(String source, String target) throws IOException {
+        if (isRare() && isJavaConnection()) {
+            sendChange(
+                    "rename",
+                    RenameRequestProto.newBuilder()
+                            .setSrc(source)
+                            .setDst(target)
+                            .build());
+            return;
+        }
         Rename2RequestProto.Builder rename =
                 Rename2RequestProto.newBuilder().setSrc(source).setDst(target).setOverwriteDest(random.nextBoolean());
         sendChange("rename2", (random.nextBoolean() ? rename.setMoveToTrash(false) : rename).build());

@@ -31,6 +31,15 @@ enum WarmUpProfile {
         return port;
     }
 
+    /** Returns the start of a lease name, from which the server learns the writer's library. */
+    String getWriterPrefix() {
+        return switch (this) {
+            case GO -> "go-hdfs-";
+            case RUST -> "hdfs_native_client-";
+            case JAVA, CONFIGURED_JAVA, JAVA_ON_RUST_PORT, JAVA_OR_RUST -> "DFSClient_";
+        };
+    }
+
     boolean sendsRetryCount() {
         return sendsRetryCount;
     }

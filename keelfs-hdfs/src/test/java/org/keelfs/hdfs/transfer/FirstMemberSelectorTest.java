@@ -7,8 +7,11 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.member.FirstMemberSelector;
+import org.keelfs.hdfs.warmup.ProbeResponder;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
@@ -46,12 +49,24 @@ final class FirstMemberSelectorTest extends DataTransferTestBase {
         assertThat(addBlock("DFSClient_1")).containsExactly("0", "1", "2");
     }
 
-    /** Returns the names in the reply, for a block that is placed on the nodes 0, 1 and 2. */
+    @Test
+    void warmUpProbesOnlyItsResponder() throws IOException {
+        listeners.getFirst().close();
+        ProbeResponder responder = closeLater(new ProbeResponder());
+
+        assertThat(addBlock(RUST_CLIENT_NAME, responder.getAddress())).containsExactly("0", "1", "2");
+    }
+
     private List<String> addBlock(String clientName) {
+        return addBlock(clientName, null);
+    }
+
+    /** Returns the names in the reply, for a block that is placed on the nodes 0, 1 and 2. */
+    private List<String> addBlock(String clientName, @Nullable NodeAddress probeAddress) {
         LocatedBlock placed =
                 new LocatedBlock(new BlockVersion(BLOCK_ID, 1, 0), 0, getLocations(), BlockTokenSource.NONE);
         return submitRequest(
-                        placement -> new FirstMemberSelector(placement, Duration.ofSeconds(3)),
+                        placement -> new FirstMemberSelector(placement, Duration.ofSeconds(3), probeAddress),
                         new ClientRequest.AddBlock("/file", 1, clientName, null, List.of()),
                         placed)
                 .nodes()

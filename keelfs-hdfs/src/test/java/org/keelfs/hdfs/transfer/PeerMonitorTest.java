@@ -9,11 +9,26 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerMonitorTest {
+    @Test
+    void heartbeatsDoNotWaitForLockOfDataPath() {
+        PeerMonitor monitor = new PeerMonitor(new SocketWatchdog(), DataHandshake.NONE, Runnable::run, () -> 0);
+
+        synchronized (monitor) {
+            assertThat(CompletableFuture.supplyAsync(() -> {
+                        monitor.setLocalNodeUnreachable(false);
+                        return monitor.getStatus();
+                    }))
+                    .succeedsWithin(Duration.ofMinutes(1));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void probeThatTimesOutMeansSilenceOnlyWithoutAnAckMeanwhile(boolean acknowledges) throws IOException {

@@ -44,7 +44,7 @@ final class SyncScheduleTest {
 
     @Test
     void syncWaitsForSuccessorUntilWindowIsFull() {
-        assertThat(addPackets(FULL_BYTES, FULL_BYTES, FULL_BYTES)).containsExactly(0, 0, 0);
+        assertThat(addPackets(FULL_BYTES, FULL_BYTES, FULL_BYTES)).containsExactly(1, 1, 1);
         syncedAcks.recordSync(MILLISECONDS.toNanos(25));
         assertThat(addPackets(FULL_BYTES, FULL_BYTES, FULL_BYTES, FULL_BYTES)).containsExactly(10, 10, 0, 10);
         syncedAcks.recordSync(MILLISECONDS.toNanos(4));

@@ -48,7 +48,7 @@ final class WriteTargetTest {
                 watchdog,
                 idleConnections,
                 new BufferPool(),
-                Runnable::run,
+                new TransferThreads(),
                 new PeerMonitor(watchdog, DataHandshake.NONE, Runnable::run, () -> 0));
         try (WriteTarget target = sendRequest()) {
             firstConnection = node.accept();

@@ -22,6 +22,9 @@ public record ChangeRange(
     /** The filter's result if it cannot decide whether the reader may see an event. */
     public static final ChangeEvent GAP = ChangeEvent.getDefaultInstance();
 
+    /** The answer to a position in a path that no watch covers. Its txids equal no position, so the reader sees a gap. */
+    public static final ChangeRange UNWATCHED = new ChangeRange(-1, -1, -1, List.of(), event -> event);
+
     public ChangePage decodePage() {
         ChangePage.Builder page = ChangePage.newBuilder()
                 .setAfterTxid(afterTxid)

@@ -17,6 +17,7 @@ import org.keelfs.metadata.s3.proto.ListUploadsRequest;
 import org.keelfs.metadata.s3.proto.ObjectListing;
 import org.keelfs.metadata.s3.proto.OpenObjectRequest;
 import org.keelfs.metadata.s3.proto.S3Credential;
+import org.keelfs.metadata.s3.proto.StageObjectRequest;
 import org.keelfs.metadata.s3.proto.StartUploadRequest;
 import org.keelfs.metadata.s3.proto.UploadTarget;
 import org.keelfs.metadata.schedule.proto.SnapshotSchedule;
@@ -305,6 +306,8 @@ public sealed interface ClientRequest<R> {
     record CheckUpload(CommitObjectRequest request) implements Query<UploadTarget> {}
 
     record StartUpload(StartUploadRequest request) implements VoidChange {}
+
+    record StageObject(StageObjectRequest request) implements Change<StagedObject> {}
 
     /** Returns the modification time of a new file or directory. */
     record CommitObject(CommitObjectRequest request) implements Change<Long> {}

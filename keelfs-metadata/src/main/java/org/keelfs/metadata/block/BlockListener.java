@@ -13,6 +13,9 @@ public interface BlockListener {
     /** Called on the apply thread, when a block is allocated or reopened, or its pipeline is replaced. */
     default void onPipelineChanged(long blockId, int[] memberNodeIndexes) {}
 
+    /** Called on the apply thread, after a closed block is sealed or cut further, which can make stale replicas current. */
+    default void onPrefixSealed(long blockId) {}
+
     /** Called on the apply thread. */
     default void onReplicationChanged(long blockId, int oldReplication, int newReplication) {}
 

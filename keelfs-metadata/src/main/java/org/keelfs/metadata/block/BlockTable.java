@@ -406,7 +406,9 @@ public final class BlockTable implements DurableState {
         beginRowChange(slot);
         rows.setSealFlag(slot);
         rows.setLength(slot, length);
+        bounds.recordSeal(slot);
         endRowChange(slot);
+        listeners.forEach(listener -> listener.onPrefixSealed(blockId));
     }
 
     /** Opens a closed block for an append, with its stamp unchanged. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.keelfs.core.BlockId;
@@ -17,7 +18,6 @@ final class RangeSweepWarmUp {
     private static final int BLOCK_COUNT = 2000;
     private static final int VOLUME_COUNT = 30;
     private static final int BUFFER_BYTES = 2 << 20;
-    private static final int SWEEP_COUNT = 60;
     private static final int OVERFLOWING_INDEX = 3;
 
     private final TableMemory memory;
@@ -35,10 +35,11 @@ final class RangeSweepWarmUp {
         LongStream.of(blockIds).skip(1).forEach(blockId -> blocks.close(blockId, blocks.getStamp(blockId), 1));
     }
 
-    void runRounds() {
+    void runRounds(int sweepCount, BooleanSupplier isCancelled) {
         List<ByteString> reports =
                 IntStream.range(0, VOLUME_COUNT).mapToObj(this::encodeGroups).toList();
-        GroupBuffer filledBuffer = new GroupBuffer(memory, BUFFER_BYTES, RANGE_BITS);
+        // Its many ranges collide in a hash table, as those of a large cluster do.
+        GroupBuffer filledBuffer = new GroupBuffer(memory, BUFFER_BYTES, /* rangeBits= */ 0);
         int chunkCount = 0;
         while (filledBuffer.tryAdd(reports.get(chunkCount % VOLUME_COUNT)) != null) {
             chunkCount++;
@@ -55,7 +56,7 @@ final class RangeSweepWarmUp {
         GroupBuffer sparseBuffer = new GroupBuffer(memory, BUFFER_BYTES, RANGE_BITS);
         Objects.requireNonNull(sparseBuffer.tryAdd(reports.getLast())).claim(VOLUME_COUNT - 1, LongSet.of());
         RangeUpdater sparseUpdater = new RangeUpdater(updater, sparseBuffer, sparseBuffer.getChunks());
-        for (int sweep = 0; sweep < SWEEP_COUNT; sweep++) {
+        for (int sweep = 0; sweep < sweepCount && !isCancelled.getAsBoolean(); sweep++) {
             sweepRanges(sparseUpdater, sparseBuffer.getRanges());
             sweepRanges(rangeUpdater, buffer.getRanges());
         }

@@ -286,7 +286,8 @@ final class RangeUpdater {
         long newWord = ReplicaMap.mergeInlineVolumes(word, addedWord);
         if (newWord != 0 && rows.isExpectedInScan(slot) && isRowUnchanged(offset)) {
             map.unlock(slot, newWord);
-            return word == 0 ? 1 : 0;
+            // 1 if word is 0. A branch that the warm-up never takes would deoptimize every thread of the sweep.
+            return 1 - Long.signum(word);
         }
         map.unlock(slot, word);
         return attachSeparately(offset, addedWord);

@@ -8,6 +8,9 @@ import org.keelfs.core.version.FeatureVersion;
  * that their first pipeline alone has written, whose bound is their replication.
  */
 final class ReplicaBoundRules {
+    /** Allows a replica on every node. Unlike for an unknown bound, a loss then presumes nothing. */
+    static final int ALL_NODES_BOUND = 1 << 15;
+
     private final BlockRows rows;
     private final StampCounter stamps;
     private final FeatureVersion featureVersion;
@@ -61,6 +64,13 @@ final class ReplicaBoundRules {
     void recordVersion(int slot, long stamp, long length, int memberCount) {
         if (stamp != rows.getStamp(slot) || length != rows.getLength(slot)) {
             setBound(slot, memberCount);
+        }
+    }
+
+    /** A seal makes the stale replicas current that have the prefix, and no record has counted those. */
+    void recordSeal(int slot) {
+        if (getBound(slot) != BlockTable.UNKNOWN_BOUND) {
+            setBound(slot, ALL_NODES_BOUND);
         }
     }
 

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.keelfs.core.BlockId;
@@ -26,6 +27,10 @@ import org.keelfs.metadata.table.TableMemory;
 public final class ReportWarmUp {
     private static final int BLOCK_COUNT = 300;
     private static final int ROUND_COUNT = 400;
+
+    /** Calls the sweep's loops over rows more than 2,048 times, after which the JVM optimizes them. */
+    private static final int SWEEP_COUNT = 100;
+
     private static final int OVERFLOW_INTERVAL = 50;
 
     /** Creates an overflow record, repeats one of its entries, and outgrows it. */
@@ -54,7 +59,7 @@ public final class ReportWarmUp {
             ReportWarmUp warmUp = new ReportWarmUp(memory);
             AtomicInteger runningCount = new AtomicInteger(THREAD_COUNT);
             for (int thread = 0; thread < THREAD_COUNT; thread++) {
-                Runnable rounds = thread == 0 ? () -> new RangeSweepWarmUp(memory).runRounds() : warmUp::runRounds;
+                Runnable rounds = thread == 0 ? () -> runSweeps(memory, SWEEP_COUNT, () -> false) : warmUp::runRounds;
                 pool.execute(() -> {
                     rounds.run();
                     if (runningCount.decrementAndGet() == 0) {
@@ -63,6 +68,11 @@ public final class ReportWarmUp {
                 });
             }
         });
+    }
+
+    /** Runs only range sweeps, on the calling thread, until {@code sweepCount} have ended or {@code isCancelled} holds. */
+    public static void runSweeps(TableMemory memory, int sweepCount, BooleanSupplier isCancelled) {
+        new RangeSweepWarmUp(memory).runRounds(sweepCount, isCancelled);
     }
 
     private void runRounds() {

@@ -30,9 +30,13 @@ public final class ChunkCache implements Closeable {
 
     /** Holds the cache's directory, which can be the mount point of a disk of its own. */
     public ChunkCache(Disk disk, Path dataDirectory) throws IOException {
-        directory = dataDirectory.resolve("checkpoint-cache");
+        directory = getDirectory(dataDirectory);
         disk.createDirectories(directory);
         this.disk = disk.holdDirectory(directory);
+    }
+
+    public static Path getDirectory(Path dataDirectory) {
+        return dataDirectory.resolve("checkpoint-cache");
     }
 
     @Override

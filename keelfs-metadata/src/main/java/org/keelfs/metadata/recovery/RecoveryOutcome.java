@@ -4,7 +4,10 @@ package org.keelfs.metadata.recovery;
 public sealed interface RecoveryOutcome {
     RecoveryOutcome SAFE_MODE = new Failed("the server is in safe mode");
 
-    /** {@code nodeIndexes} hold synced, finalized replicas of {@code length} bytes under the recovery stamp. */
+    /**
+     * The minimum count of {@code nodeIndexes} hold synced, finalized replicas of {@code length} bytes under the recovery stamp. The
+     * others hold one too, or their order has failed and may still take effect.
+     */
     record Recovered(long length, int[] nodeIndexes) implements RecoveryOutcome {}
 
     /** The block can be removed from its file: no byte of it was acknowledged, or an operator has given it up. */

@@ -2,12 +2,15 @@ package org.keelfs.metadata.recovery;
 
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.keelfs.core.order.proto.FinalizeOrder;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.membership.NodeHeartbeat;
@@ -31,6 +34,9 @@ final class ReplicaFinalizer implements Cancellable {
 
     /** The nodes that have {@link #version}. */
     private final IntList holders = new IntArrayList();
+
+    /** The nodes that have, or may still get, {@link #version}. The closed block awaits each one's report or denial (I8). */
+    private final IntSet possibleHolders = new IntLinkedOpenHashSet();
 
     private boolean cancelled;
 
@@ -166,7 +172,7 @@ final class ReplicaFinalizer implements Cancellable {
                 .count();
         if (reportedCount >= block.minReplicaCount()
                 || cluster.runtime().getClock().nowNanos() - deadlineNanos >= 0) {
-            callback.accept(new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
+            callback.accept(new RecoveryOutcome.Recovered(version.getLength(), possibleHolders.toIntArray()));
         } else {
             cluster.applyLoop().schedule(REPORT_POLL_INTERVAL, () -> finishWhenReported(deadlineNanos));
         }
@@ -178,7 +184,13 @@ final class ReplicaFinalizer implements Cancellable {
             callback.accept(RecoveryOutcome.SAFE_MODE);
             return;
         }
-        OrderGroup.sendToAll(nodeIndexes, sender, succeededNodes -> {
+        OrderGroup.Member recordingSender = (nodeIndex, onResult) -> sender.sendOrder(nodeIndex, result -> {
+            if (result.getOutcome() != Outcome.OUTCOME_REFUSED) {
+                possibleHolders.add(nodeIndex);
+            }
+            onResult.accept(result);
+        });
+        OrderGroup.sendToAll(nodeIndexes, recordingSender, succeededNodes -> {
             if (!cancelled) {
                 next.accept(succeededNodes);
             }

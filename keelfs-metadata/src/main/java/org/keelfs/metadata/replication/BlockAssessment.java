@@ -33,6 +33,7 @@ final class BlockAssessment {
     private int target;
     private int absentCount;
     private boolean hasReplicaOnLostVolume;
+    private boolean hasUnseenRemoval;
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
         this(cluster, evidence, new BitSet(0));
@@ -43,7 +44,7 @@ final class BlockAssessment {
         this.presumedAbsentVolumes = presumedAbsentVolumes;
         this.cluster = cluster;
         this.evidence = evidence;
-        holders = new KnownHolders(cluster);
+        holders = new KnownHolders(cluster, evidence.getUnreportedReplicas());
     }
 
     /** Assesses a block, and returns false if it is open or does not exist. */
@@ -171,9 +172,13 @@ final class BlockAssessment {
 
     /** Returns whether the block's bound is the number of its current replicas, and includes all of them. */
     boolean hasExactBound() {
+        return cluster.blocks().getReplicaBound(blockId) == getReplicaCount() && !hasUncountedReplica();
+    }
+
+    /** Returns whether a replica is on a volume that is returning from a loss or a failure. */
+    boolean hasUncountedReplica() {
         BitSet uncountedVolumes = cluster.accounting().getUncountedVolumes().getVolumes();
-        return cluster.blocks().getReplicaBound(blockId) == getReplicaCount()
-                && (uncountedVolumes.isEmpty() || !hasReplicaOn(uncountedVolumes));
+        return !uncountedVolumes.isEmpty() && hasReplicaOn(uncountedVolumes);
     }
 
     /** Returns whether one of {@code volumes} holds a current or corrupt replica. */
@@ -189,8 +194,7 @@ final class BlockAssessment {
 
     /** Returns how many replicas the block can have on possible holders, beside those that are reported or on {@code expectedNodes}. */
     int countUnreportedReplicas(NodeCounts counts, IntList expectedNodes) {
-        UnreportedReplicas unreported = evidence.getUnreportedReplicas();
-        holders.reset(counts.answeredNodes(), unreported.isRemovedByAnotherServer(blockId));
+        holders.reset(blockId, counts.answeredNodes());
         for (int position = 0; position < volumeIndexes.size(); position++) {
             holders.addReplica(volumeIndexes.getInt(position), false);
         }
@@ -202,14 +206,24 @@ final class BlockAssessment {
         for (int position = 0; position < expectedNodes.size(); position++) {
             holders.addExpectedNode(expectedNodes.getInt(position));
         }
-        return Math.min(unreported.countReplicas(blockId, holders), counts.possibleHolderCount());
+        int allowedCount = evidence.getUnreportedReplicas().countReplicas(blockId, holders);
+        // A node that has returned from a loss can be unconfirmed without being a possible holder.
+        int nodeCount =
+                counts.possibleHolderCount() + holders.getUnconfirmedCount() + holders.getUnconfirmedCorruptCount();
+        hasUnseenRemoval = allowedCount > nodeCount;
+        return Math.min(allowedCount, nodeCount);
+    }
+
+    /** Returns whether the last {@link #countUnreportedReplicas} was limited by the number of nodes, and not by the bound. */
+    boolean hasUnseenRemoval() {
+        return hasUnseenRemoval;
     }
 
     /** Returns the lowest bound that is certain, or {@link BlockTable#UNKNOWN_BOUND} while every possible holder may have a replica. */
     int computeBound(NodeCounts counts, IntList expectedNodes) {
         int unreportedCount = countUnreportedReplicas(counts, expectedNodes);
         return unreportedCount > 0
-                        && unreportedCount == counts.possibleHolderCount()
+                        && unreportedCount >= counts.possibleHolderCount()
                         && cluster.blocks().getReplicaBound(blockId) == BlockTable.UNKNOWN_BOUND
                 ? BlockTable.UNKNOWN_BOUND
                 : holders.getBoundedNodes().size() + holders.getUncountedCount() + unreportedCount;

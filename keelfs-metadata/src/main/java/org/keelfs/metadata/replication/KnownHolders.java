@@ -10,22 +10,24 @@ import java.util.BitSet;
  */
 final class KnownHolders {
     private final ClusterView cluster;
+    private final UnreportedReplicas unreported;
     private final IntArrayList boundedNodes = new IntArrayList();
     private BitSet answeredNodes = new BitSet();
     private BitSet uncountedVolumes = new BitSet();
-    private boolean removedByAnotherServer;
+    private long blockId;
     private int uncountedCount;
     private int unconfirmedCount;
     private int unconfirmedCorruptCount;
 
-    KnownHolders(ClusterView cluster) {
+    KnownHolders(ClusterView cluster, UnreportedReplicas unreported) {
         this.cluster = cluster;
+        this.unreported = unreported;
     }
 
-    /** Starts a block. {@code isRemovedByAnotherServer} says that the bound may exclude a replica that is still in the replica map. */
-    void reset(BitSet newAnsweredNodes, boolean isRemovedByAnotherServer) {
+    /** Starts a block. */
+    void reset(long newBlockId, BitSet newAnsweredNodes) {
+        blockId = newBlockId;
         answeredNodes = newAnsweredNodes;
-        removedByAnotherServer = isRemovedByAnotherServer;
         uncountedVolumes = cluster.accounting().getUncountedVolumes().getVolumes();
         boundedNodes.clear();
         uncountedCount = 0;
@@ -38,7 +40,7 @@ final class KnownHolders {
         int nodeIndex = cluster.roster().getNodeIndexOfVolume(volumeIndex);
         if (uncountedVolumes.get(volumeIndex)) {
             uncountedCount++;
-        } else if (answeredNodes.get(nodeIndex) || !(isCorrupt || removedByAnotherServer)) {
+        } else if ((!isCorrupt || answeredNodes.get(nodeIndex)) && !unreported.isRemovalPossible(blockId, nodeIndex)) {
             addExpectedNode(nodeIndex);
         } else if (isCorrupt) {
             unconfirmedCorruptCount++;

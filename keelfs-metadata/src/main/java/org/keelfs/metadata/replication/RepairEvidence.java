@@ -21,6 +21,7 @@ import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.membership.RosterListener;
+import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.ReplicaBounds;
@@ -122,6 +123,14 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
     }
 
+    @Override
+    public void onPrefixSealed(long blockId) {
+        unreported.clearLimit(blockId);
+        if (unreported.isActive()) {
+            unreported.getOutdatedSlots().add(BlockId.getSlot(blockId));
+        }
+    }
+
     /** Feature version 3 has no bound that survives a change of the replication. */
     @Override
     public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
@@ -163,17 +172,15 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     /** The active server follows its own copies in {@link CopyScheduler}. */
     @Override
     public void onCopyTargetsChanged(CopyTargets targets) {
+        for (CopyTargets.Target target : targets.getFailedList()) {
+            if (blocks.exists(target.getBlockId())) {
+                unreported.addRemovedNode(target.getBlockId(), target.getNodeIndex());
+            }
+        }
         if (unreported.isActive()) {
             return;
         }
-        for (CopyTargets.Target target : targets.getFailedList()) {
-            removeAwaitedNode(target.getBlockId(), target.getNodeIndex());
-            if (IntList.of(cluster.locations().getCurrentNodes(target.getBlockId()))
-                            .contains(target.getNodeIndex())
-                    || mayReportLate(target.getNodeIndex())) {
-                unreported.markRemovedByAnotherServer(target.getBlockId());
-            }
-        }
+        targets.getFailedList().forEach(target -> removeAwaitedNode(target.getBlockId(), target.getNodeIndex()));
         for (CopyTargets.Target target : targets.getOrderedList()) {
             unreported.clearLimit(target.getBlockId());
             awaitCopy(target.getBlockId(), target.getNodeIndex());
@@ -185,14 +192,14 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         IntArrayList volumeIndexes = new IntArrayList();
         for (int index = 0; index < bounds.getBlockIdsCount() && !unreported.isActive(); index++) {
             long blockId = bounds.getBlockIds(index);
+            unreported.addRemovedNodes(blockId, bounds.getRemovedNodeMasks(index));
+            // The active server has seen no removal if a holder was lost before it had reported there.
             cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
             for (int position = 0; position < volumeIndexes.size(); position++) {
-                if (cluster.roster().getVolume(volumeIndexes.getInt(position)).isLost()) {
-                    unreported.markRemovedByAnotherServer(blockId);
+                RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
+                if (volume.isLost()) {
+                    unreported.addRemovedNode(blockId, volume.nodeIndex());
                 }
-            }
-            if (volumeIndexes.size() > bounds.getBounds(index)) {
-                unreported.markRemovedByAnotherServer(blockId);
             }
             unreported.clearLimit(blockId);
         }
@@ -307,16 +314,6 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
     }
 
-    /** A full report that has yet to be applied can be older than a trim, and then adds the trimmed replica. */
-    private boolean mayReportLate(int nodeIndex) {
-        return cluster.roster()
-                .hasVolume(
-                        cluster.roster().getNode(nodeIndex),
-                        volume -> !volume.isLost()
-                                && cluster.accounting().getReportState(volume.index())
-                                        != VolumeAccounting.ReportState.STREAMING);
-    }
-
     private boolean hasBounds() {
         return blocks.getFeatureVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS);
     }
@@ -413,7 +410,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         if (blocks.getUndoLog().isRecording()) {
             int[] awaited = awaitedNodes.getNodes(blockId);
             int[] replayed = replayedMembers.getNodes(blockId);
+            int removedNodeMask = unreported.getRemovedNodeMask(blockId);
             blocks.getUndoLog().addAction(() -> {
+                unreported.addRemovedNodes(blockId, removedNodeMask);
                 forgetBlock(blockId);
                 unreported.clearLimit(blockId);
                 Arrays.stream(awaited).forEach(nodeIndex -> addNode(awaitedNodes, blockId, nodeIndex));

@@ -34,6 +34,7 @@ final class RepairQueue implements AutoCloseable {
     private final CopyScheduler copies;
     private final ReplicaTrimmer trimmer;
     private final ReplicaBoundWriter bounds;
+    private final CopyLog copyLog;
     private final BlockAssessment assessment;
     private final QueuedSlots queuedSlots;
     private boolean limitedByRacks;
@@ -60,6 +61,7 @@ final class RepairQueue implements AutoCloseable {
                 new CopyScheduler(cluster, evidence, placement, orders, editLog, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, copies, this::handleCompletion);
         bounds = new ReplicaBoundWriter(cluster, evidence, nodeCounter, copies, editLog);
+        copyLog = new CopyLog(cluster, evidence.getUnreportedReplicas());
     }
 
     long getRackMoveCount() {
@@ -188,8 +190,8 @@ final class RepairQueue implements AutoCloseable {
             boolean isDrainCopy = assessment.hasTargetWithDrainingNodes();
             boolean acceptsAnyRack =
                     limitedByRacks && !isDrainCopy && RackDemand.countsEveryNode(counts, assessment.getTarget());
-            Attempt attempt = copies.startCopy(
-                    assessment, expectedNodes, acceptsAnyRack ? RackChoice.ANY_WITH_FREE_SLOT : RackChoice.BEST);
+            Attempt attempt =
+                    startCopy(expectedNodes, counts, acceptsAnyRack ? RackChoice.ANY_WITH_FREE_SLOT : RackChoice.BEST);
             if (attempt == Attempt.STARTED && unorderedCount > 1) {
                 addBlock(
                         RepairPriority.ofReplicaCount(assessment.getReplicaCount() + expectedNodes.size() + 1),
@@ -205,9 +207,16 @@ final class RepairQueue implements AutoCloseable {
             return attempt;
         }
         // The next scan queues a postponed move again.
-        Attempt move =
-                limitedByRacks ? Attempt.IMPOSSIBLE : copies.startCopy(assessment, expectedNodes, RackChoice.NEW_ONLY);
+        Attempt move = limitedByRacks ? Attempt.IMPOSSIBLE : startCopy(expectedNodes, counts, RackChoice.NEW_ONLY);
         rackMoveCount += move == Attempt.STARTED ? 1 : 0;
         return move;
+    }
+
+    private Attempt startCopy(IntList expectedNodes, NodeCounts counts, RackChoice rackChoice) {
+        Attempt attempt = copies.startCopy(assessment, expectedNodes, rackChoice);
+        if (attempt == Attempt.STARTED) {
+            copyLog.logCopy(assessment, expectedNodes, counts);
+        }
+        return attempt;
     }
 }

@@ -113,7 +113,8 @@ final class ReplicaBoundWriter implements AutoCloseable {
     }
 
     private void journalBounds() {
-        // The other servers must learn that a node has no replica before they get a bound without it.
+        unreported.clearLimitsAfterRestore();
+        // A node without a replica must be among the removed nodes of a bound that excludes it.
         copies.sendOrders();
         NodeCounts counts = nodeCounter.countNodes();
         ReplicaBounds.Builder bounds = ReplicaBounds.newBuilder();
@@ -128,8 +129,10 @@ final class ReplicaBoundWriter implements AutoCloseable {
             lastSlot = slot;
             long blockId = cluster.blocks().getBlockIdAt(slot);
             int bound = limitBlock(assessment, blockId, counts);
-            if (needsRecord(blockId, bound)) {
-                bounds.addBlockIds(blockId).addBounds(bound);
+            // A returning replica is journaled even under an equal bound, because it outdates the other servers'
+            // limits.
+            if (needsRecord(blockId, bound) || (isStorable(bound) && assessment.hasUncountedReplica())) {
+                bounds.addBlockIds(blockId).addBounds(bound).addRemovedNodeMasks(getRemovedNodeMask(blockId));
             }
         }
         if (bounds.getBoundsCount() > 0) {
@@ -166,8 +169,18 @@ final class ReplicaBoundWriter implements AutoCloseable {
         int bound = block.computeBound(counts, expectedNodes);
         if (bound != BlockTable.UNKNOWN_BOUND) {
             unreported.lowerLimit(blockId, block.countUnreportedReplicas(counts, boundedNodes));
+            if (block.hasUnseenRemoval() && isStorable(cluster.blocks().getReplicaBound(blockId))) {
+                unreported.addRemovedNodes(blockId, UnreportedReplicas.ALL_NODES_MASK);
+            }
         }
         return bound;
+    }
+
+    /** The removals under an unknown bound were never journaled. */
+    private int getRemovedNodeMask(long blockId) {
+        return cluster.blocks().getReplicaBound(blockId) == BlockTable.UNKNOWN_BOUND
+                ? UnreportedReplicas.ALL_NODES_MASK
+                : unreported.getRemovedNodeMask(blockId);
     }
 
     /** A replayed close awaits a member even if the volume with its replica has failed or been lost since. */
@@ -179,8 +192,11 @@ final class ReplicaBoundWriter implements AutoCloseable {
     }
 
     private boolean needsRecord(long blockId, int bound) {
+        return isStorable(bound) && bound != cluster.blocks().getReplicaBound(blockId);
+    }
+
+    private boolean isStorable(int bound) {
         return bound != BlockTable.UNKNOWN_BOUND
-                && bound != cluster.blocks().getReplicaBound(blockId)
                 && cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS);
     }
 }

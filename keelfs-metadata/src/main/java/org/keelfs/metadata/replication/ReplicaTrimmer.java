@@ -184,7 +184,9 @@ final class ReplicaTrimmer {
                     orders.sendOrder(
                             nodeIndex,
                             Order.newBuilder()
-                                    .setDelete(DeleteOrder.newBuilder().addReplicas(victim)),
+                                    .setDelete(DeleteOrder.newBuilder()
+                                            .addReplicas(victim)
+                                            .setDurable(true)),
                             result -> {
                                 deletion.handleOutcome(result.getOutcome());
                                 onResult.accept(result);

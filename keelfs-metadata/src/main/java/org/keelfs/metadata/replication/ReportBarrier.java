@@ -46,7 +46,7 @@ final class ReportBarrier implements AutoCloseable {
         promotedAfterStartup = evidence.isStarted();
         IntStream.range(0, cluster.roster().getNodeCount()).forEach(unresolvedNodes::add);
         cluster.accounting().getUncountedVolumes().beginEpoch(cluster.roster(), cluster.accounting());
-        evidence.getUnreportedReplicas().setAnsweredNodes(answeredNodes);
+        publishAnswers();
     }
 
     /** Takes the new answers, and returns whether that can have changed a block's assessment. */
@@ -67,7 +67,7 @@ final class ReportBarrier implements AutoCloseable {
         }
         boolean hasNewAnswer = !newAnsweredNodes.equals(answeredNodes);
         answeredNodes = newAnsweredNodes;
-        evidence.getUnreportedReplicas().setAnsweredNodes(answeredNodes);
+        publishAnswers();
         passed |= !hasLaggingNode || cluster.nowNanos() - deadlineNanos >= 0;
         return unresolvedNodes.removeIf((int nodeIndex) -> isResolved(nodeIndex)) || hasNewAnswer;
     }
@@ -104,9 +104,18 @@ final class ReportBarrier implements AutoCloseable {
 
     @Override
     public void close() {
-        evidence.getUnreportedReplicas().setAnsweredNodes(null);
+        evidence.getUnreportedReplicas().endEpoch();
         cluster.accounting().getUncountedVolumes().endEpoch();
         evidence.getPendingDeletions().clear();
+    }
+
+    /** A node can answer while the replica map still has entries of its interrupted first report. */
+    private void publishAnswers() {
+        BitSet confirmedNodes = new BitSet();
+        answeredNodes.stream()
+                .filter(nodeIndex -> !cluster.accounting().isPossibleHolder(nodeIndex))
+                .forEach(confirmedNodes::set);
+        evidence.getUnreportedReplicas().setAnsweredNodes(answeredNodes, confirmedNodes);
     }
 
     private boolean isResolved(int nodeIndex) {

@@ -19,17 +19,32 @@ import org.keelfs.metadata.table.TableMemory;
  * How many replicas of a closed block can exist without this server's knowledge (I8): the block's {@link BlockTable#getReplicaBound
  * replica bound} minus its {@link KnownHolders}. That difference rises when a known holder loses its replica, although no unreported
  * replica has appeared. So a server saves it first, as the block's <b>limit</b>, from which {@link ReplicaBoundWriter} computes
- * the new bound. A limit is soft state, and only falls until another server changes the block. Thread-safe.
+ * the new bound. A limit is soft state, and only falls until another server changes the block.
+ *
+ * <p>The difference is too low if the replica map has a replica that the bound excludes. So every bound is journaled with the block's
+ * <b>removed nodes</b>, and their replicas count as unconfirmed until this server has those nodes' current reports. Thread-safe.
  */
 final class UnreportedReplicas {
     private static final VarHandle WORD = JAVA_INT.arrayElementVarHandle().withInvokeExactBehavior();
     private static final BitSet NO_NODES = new BitSet(0);
-    private static final int LIMIT_MASK = 0x7f;
-    private static final int REMOVED_BY_ANOTHER_SERVER = 0x80;
+    private static final int LIMIT_BITS = 5;
+    private static final int LIMIT_MASK = (1 << (LIMIT_BITS - 1)) - 1;
+
+    /** Set if the limit already includes an unconfirmed holder that is still in the replica map (journal/2750). */
+    private static final int INCLUDES_UNCONFIRMED = LIMIT_MASK + 1;
+
+    private static final int STATE_MASK = (1 << Short.SIZE) - 1;
+    private static final int STATES_PER_WORD = Integer.SIZE / Short.SIZE;
+
+    /** Nodes share the bits of a mask of removed nodes. That can delay a repair, and causes no copy. */
+    private static final int NODE_MASK_BITS = Short.SIZE - LIMIT_BITS;
+
+    /** The mask of removed nodes for a removal that this server has not seen. */
+    static final int ALL_NODES_MASK = (1 << NODE_MASK_BITS) - 1;
 
     private final ClusterView cluster;
 
-    /** One byte for each slot: the flag, and the limit + 1, or 0 for none. */
+    /** 16 bits for each slot: the mask of removed nodes, {@link #INCLUDES_UNCONFIRMED}, and the limit + 1, or 0 for none. */
     private final MemorySegment states;
 
     /** The slots whose journaled bound may differ from the computed one. */
@@ -38,17 +53,26 @@ final class UnreportedReplicas {
     /** Null unless this server is active. */
     private volatile @Nullable BitSet answeredNodes;
 
+    /** The nodes that have both answered and reported in this epoch. */
+    private volatile BitSet confirmedNodes = NO_NODES;
+
     private int incarnation;
 
     UnreportedReplicas(ClusterView cluster, TableMemory memory) {
         this.cluster = cluster;
-        states = memory.reserve(1L << 31);
+        states = memory.reserve((long) Short.BYTES << 31);
         outdatedSlots = new SlotSet(memory);
     }
 
-    /** Sets the nodes that have answered the barrier of this server's epoch, or null at the epoch's end. */
-    void setAnsweredNodes(@Nullable BitSet newAnsweredNodes) {
+    /** Sets snapshots of the nodes that have answered the barrier of this server's epoch, and of those that have also reported. */
+    void setAnsweredNodes(BitSet newAnsweredNodes, BitSet newConfirmedNodes) {
         answeredNodes = newAnsweredNodes;
+        confirmedNodes = newConfirmedNodes;
+    }
+
+    void endEpoch() {
+        answeredNodes = null;
+        confirmedNodes = NO_NODES;
     }
 
     boolean isActive() {
@@ -62,31 +86,37 @@ final class UnreportedReplicas {
     /** Returns the most unreported replicas that the block can have beside {@code holders}, or {@link BlockTable#UNKNOWN_BOUND}. */
     int countReplicas(long blockId, KnownHolders holders) {
         int bound = cluster.blocks().getReplicaBound(blockId);
-        int limit = (getState(blockId) & LIMIT_MASK) - 1;
+        int state = getState(blockId);
+        int limit = (state & LIMIT_MASK) - 1;
         int difference = bound == BlockTable.UNKNOWN_BOUND
                 ? bound
                 : Math.max(0, bound - holders.getBoundedNodes().size());
-        // The unconfirmed holders may have been bounded ones when the limit was saved.
-        return limit < 0
-                ? difference
-                : Math.min(limit + holders.getUnconfirmedCount() + holders.getUnconfirmedCorruptCount(), difference);
+        // The other unconfirmed holders may have been bounded ones when the limit was saved.
+        int addedCount = Math.max(0, holders.getUnconfirmedCount() - ((state & INCLUDES_UNCONFIRMED) == 0 ? 0 : 1));
+        return limit < 0 ? difference : Math.min(limit + addedCount + holders.getUnconfirmedCorruptCount(), difference);
     }
 
     /** Saves {@code limit}, unless the block has a lower one. */
     void lowerLimit(long blockId, int limit) {
+        lowerLimit(blockId, limit, /* includesUnconfirmed= */ false);
+    }
+
+    private void lowerLimit(long blockId, int limit, boolean includesUnconfirmed) {
         int slot = BlockId.getSlot(blockId);
+        int limitBits = (limit + 1) | (includesUnconfirmed ? INCLUDES_UNCONFIRMED : 0);
         int state;
         do {
             state = getState(blockId);
-            if (limit >= LIMIT_MASK || ((state & LIMIT_MASK) != 0 && (state & LIMIT_MASK) <= limit + 1)) {
+            int savedLimit = (state & LIMIT_MASK) == 0 ? LIMIT_MASK : (state & LIMIT_MASK) - 1;
+            if (limit >= LIMIT_MASK || limit > savedLimit || (limit == savedLimit && !includesUnconfirmed)) {
                 return;
             }
-        } while (!replaceState(slot, state, (state & ~LIMIT_MASK) | (limit + 1)));
+        } while (!replaceState(slot, state, (state & ~(LIMIT_MASK | INCLUDES_UNCONFIRMED)) | limitBits));
     }
 
     /** Forgets the limit, because the block may have a replica of which this server learns nothing else. */
     void clearLimit(long blockId) {
-        updateState(blockId, ~LIMIT_MASK, 0);
+        updateState(blockId, ~(LIMIT_MASK | INCLUDES_UNCONFIRMED), 0);
     }
 
     /** Forgets all about the block's earlier version. */
@@ -94,13 +124,23 @@ final class UnreportedReplicas {
         updateState(blockId, 0, 0);
     }
 
-    /** Records that the active server, which is not this one, has removed a holder that this replica map has or may get. */
-    void markRemovedByAnotherServer(long blockId) {
-        updateState(blockId, LIMIT_MASK, REMOVED_BY_ANOTHER_SERVER);
+    /** Records that the block's bound may exclude a replica that {@code nodeIndex} has had. */
+    void addRemovedNode(long blockId, int nodeIndex) {
+        addRemovedNodes(blockId, getNodeMask(nodeIndex));
     }
 
-    boolean isRemovedByAnotherServer(long blockId) {
-        return (getState(blockId) & REMOVED_BY_ANOTHER_SERVER) != 0;
+    /** Like {@link #addRemovedNode}, for a result of {@link #getRemovedNodeMask} on any server. */
+    void addRemovedNodes(long blockId, int nodeMask) {
+        updateState(blockId, STATE_MASK, (nodeMask & ALL_NODES_MASK) << LIMIT_BITS);
+    }
+
+    int getRemovedNodeMask(long blockId) {
+        return getState(blockId) >>> LIMIT_BITS;
+    }
+
+    /** Returns whether the block's bound may exclude a replica that the replica map has for {@code nodeIndex}. */
+    boolean isRemovalPossible(long blockId, int nodeIndex) {
+        return !confirmedNodes.get(nodeIndex) && (getRemovedNodeMask(blockId) & getNodeMask(nodeIndex)) != 0;
     }
 
     /** Forgets every limit if a restore has invalidated the bounds since the last call. Called on the apply thread. */
@@ -108,7 +148,7 @@ final class UnreportedReplicas {
         int newIncarnation = cluster.blocks().getStampCounter().getIncarnation();
         for (long index = 0;
                 incarnation != newIncarnation
-                        && index * Integer.BYTES < cluster.blocks().getSlotCount();
+                        && index * STATES_PER_WORD < cluster.blocks().getSlotCount();
                 index++) {
             if ((int) WORD.getVolatile(states, 0L, index) != 0) {
                 WORD.setVolatile(states, 0L, index, 0);
@@ -132,22 +172,25 @@ final class UnreportedReplicas {
         // Only a declared loss has a position in the log, so a standby cannot order other removals against the bound.
         if (cluster.roster().getVolume(removed.volumeIndex()).isLost()) {
             saveLimit(removed, replicas, NO_NODES);
-        }
-        // A trim can have several victims.
-        if (replicas.size() - 1 <= cluster.blocks().getReplicaBound(blockId)) {
-            updateState(blockId, LIMIT_MASK, 0);
+        } else {
+            updateState(blockId, ~INCLUDES_UNCONFIRMED, 0);
         }
     }
 
     private void saveLimit(Replica removed, List<Replica> replicas, BitSet answered) {
         long blockId = removed.blockId();
-        KnownHolders holders = new KnownHolders(cluster);
-        holders.reset(answered, isRemovedByAnotherServer(blockId));
+        KnownHolders holders = new KnownHolders(cluster, this);
+        holders.reset(blockId, answered);
         for (Replica replica : replicas) {
             holders.addReplica(replica.volumeIndex(), replica.status() == ReplicaStatus.REPLICA_STATUS_CORRUPT);
         }
         int count = countReplicas(blockId, holders);
-        lowerLimit(blockId, count == BlockTable.UNKNOWN_BOUND ? presumeLimit(removed, holders) : count);
+        int removedNode = cluster.roster().getNodeIndexOfVolume(removed.volumeIndex());
+        boolean keepsUnconfirmed = holders.getUnconfirmedCount() > (isRemovalPossible(blockId, removedNode) ? 1 : 0);
+        updateState(blockId, ~INCLUDES_UNCONFIRMED, 0);
+        lowerLimit(
+                blockId, count == BlockTable.UNKNOWN_BOUND ? presumeLimit(removed, holders) : count, keepsUnconfirmed);
+        addRemovedNode(blockId, removedNode);
     }
 
     /** A block without a bound is presumed to have had no more than its target when it loses a replica that it needs. */
@@ -166,7 +209,7 @@ final class UnreportedReplicas {
 
     private int getState(long blockId) {
         int slot = BlockId.getSlot(blockId);
-        return (int) WORD.getVolatile(states, 0L, (long) slot / Integer.BYTES) >>> getShift(slot) & 0xff;
+        return (int) WORD.getVolatile(states, 0L, (long) slot / STATES_PER_WORD) >>> getShift(slot) & STATE_MASK;
     }
 
     /** Writes only a change, so that the pages of unchanged blocks take no memory. */
@@ -180,13 +223,17 @@ final class UnreportedReplicas {
     }
 
     private boolean replaceState(int slot, int oldState, int newState) {
-        long index = slot / Integer.BYTES;
-        int otherBytes = (int) WORD.getVolatile(states, 0L, index) & ~(0xff << getShift(slot));
+        long index = slot / STATES_PER_WORD;
+        int otherStates = (int) WORD.getVolatile(states, 0L, index) & ~(STATE_MASK << getShift(slot));
         return (boolean) WORD.compareAndSet(
-                states, 0L, index, otherBytes | oldState << getShift(slot), otherBytes | newState << getShift(slot));
+                states, 0L, index, otherStates | oldState << getShift(slot), otherStates | newState << getShift(slot));
     }
 
     private static int getShift(int slot) {
-        return slot % Integer.BYTES * Byte.SIZE;
+        return slot % STATES_PER_WORD * Short.SIZE;
+    }
+
+    private static int getNodeMask(int nodeIndex) {
+        return 1 << (nodeIndex % NODE_MASK_BITS);
     }
 }

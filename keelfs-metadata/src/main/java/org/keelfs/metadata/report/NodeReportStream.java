@@ -70,6 +70,7 @@ final class NodeReportStream implements SweepScheduler.Participant {
     private boolean started;
     private boolean sweepOffered;
     private boolean stampPending;
+    private boolean acknowledgementHeld;
     private long receivedChunkCount;
     private long lastBufferedChunkNumber;
     private long appliedChunkCount;
@@ -93,6 +94,7 @@ final class NodeReportStream implements SweepScheduler.Participant {
         connection = newConnection;
         hello = newHello;
         started = false;
+        acknowledgementHeld = false;
         receivedChunkCount = 0;
         lastBufferedChunkNumber = 0;
         appliedChunkCount = 0;
@@ -265,15 +267,21 @@ final class NodeReportStream implements SweepScheduler.Participant {
             case FULL_REPORT_CHUNK -> {
                 FullReportChunk chunk = message.getFullReportChunk();
                 VolumeReport volume = getVolume(chunk.getVolumeId());
+                long startNanos = context.pacer().beginChunk();
                 IntList mismatchedGroups = volume.applyChunk(chunk);
-                if (++appliedChunkCount > lastBufferedChunkNumber) {
-                    sendAcknowledgement(mismatchedGroups);
-                } else {
+                boolean isLost = volume.isLost();
+                if (isLost) {
+                    context.pacer().chargeChunk(startNanos);
+                }
+                if (++appliedChunkCount <= lastBufferedChunkNumber) {
                     sweepChunks.assignVolume(appliedChunkCount, volume);
+                } else if (!(isLost && mismatchedGroups.isEmpty() && tryHoldAcknowledgement())) {
+                    sendAcknowledgement(mismatchedGroups);
                 }
             }
             case ALL_CHUNKS_SENT -> context.sweeps().recordAllChunksSent(nodeName);
             case FULL_REPORT_END -> {
+                releaseAcknowledgement();
                 VolumeDigest digest = message.getFullReportEnd().getDigest();
                 if (!getVolume(digest.getVolumeId()).endFullReport(digest)) {
                     handleDigestMismatch(digest);
@@ -366,6 +374,28 @@ final class NodeReportStream implements SweepScheduler.Participant {
     private void requestFullReport(VolumeReport volume) {
         send(ServerReportMessage.newBuilder()
                 .setFullReportRequest(FullReportRequest.newBuilder().setVolumeId(volume.getVolumeId())));
+    }
+
+    /**
+     * Lets a lost node await its turn after its first chunk. Once it has a complete volume it gets new replicas, which are unreadable
+     * on its other volumes until their verdicts, so it is never held later. Any acknowledgement can replace the held one, which
+     * lists no mismatched group. With a larger window it would have the number of another chunk.
+     */
+    private boolean tryHoldAcknowledgement() {
+        if (appliedChunkCount > 1
+                || context.chunkWindow() > 1
+                || volumesById.values().stream().anyMatch(VolumeReport::isComplete)) {
+            return false;
+        }
+        acknowledgementHeld = context.pacer().tryHoldNode(() -> executor.execute(this::releaseAcknowledgement));
+        return acknowledgementHeld;
+    }
+
+    private void releaseAcknowledgement() {
+        if (acknowledgementHeld) {
+            acknowledgementHeld = false;
+            sendAcknowledgement(IntList.of());
+        }
     }
 
     private void sendAcknowledgement(IntList mismatchedGroups) {

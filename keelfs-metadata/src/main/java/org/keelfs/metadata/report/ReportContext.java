@@ -26,6 +26,7 @@ record ReportContext(
         ReplicaUpdater updater,
         SharedScan scan,
         SweepScheduler sweeps,
+        ReturnPacer pacer,
         BlockReportValidator validator,
         BooleanSupplier loaded,
         LongSupplier checkpointStamp,

@@ -92,6 +92,7 @@ public final class ReportServer implements AutoCloseable {
                 updater,
                 new SharedScan(scanThread, scanner),
                 new SweepScheduler(runtime, configuration, sweepThreads, roster, updater, memory),
+                new ReturnPacer(runtime.getClock(), eventLoops.getFirst(), runtime.getProcessorCount()),
                 new BlockReportValidator(applyThread, scanThread, scanner, locations),
                 () -> loaded,
                 () -> checkpointStamp,

@@ -59,6 +59,10 @@ final class VolumeReport {
         return volumeId;
     }
 
+    boolean isLost() {
+        return context.roster().getVolume(volumeIndex).isLost();
+    }
+
     boolean isComplete() {
         return phase == Phase.COMPLETE;
     }
@@ -203,6 +207,10 @@ final class VolumeReport {
         LongSet unmarkedBlockIds = new LongOpenHashSet(mappedBlockIds);
         marks.removeMarkedBlocks(unmarkedBlockIds);
         for (long blockId : unmarkedBlockIds.toLongArray()) {
+            if (isPurgeOutdated()) {
+                expectsSweep = true;
+                break;
+            }
             Replica removal = new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED);
             context.updater().applyChange(removal, mappedDigest);
         }
@@ -211,6 +219,13 @@ final class VolumeReport {
         } else {
             enterPhase(Phase.INCOMPLETE, null);
         }
+    }
+
+    /** Once the volume's return is applied, the replica bounds include its replicas, so only a full report may remove them. */
+    private boolean isPurgeOutdated() {
+        return phase == Phase.PURGING
+                && !failed
+                && !context.roster().getVolume(volumeIndex).isLost();
     }
 
     private void completeFullReport() {

@@ -8,6 +8,7 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.RepairReports;
 import org.keelfs.metadata.admin.S3Operations;
 import org.keelfs.metadata.admin.SnapshotOperations;
+import org.keelfs.metadata.admin.WatchOperations;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.service.NamespaceService;
@@ -76,6 +77,8 @@ public final class ActiveServices implements AutoCloseable {
                         new SecretEncryption(context.tokens().getSecret()))
                 .addHandlers(adminHandlers);
         new SnapshotOperations(view, editLog, state.namespace(), namespace).addHandlers(adminHandlers);
+        new WatchOperations(view, editLog, state.namespace().getChangeFeed(), namespace.getFeedCalls())
+                .addHandlers(adminHandlers);
         BlockReportListener reportListener = namespace::onIncrementalReport;
         state.locations().addBlockReportListener(reportListener);
         closeActions.push(() -> state.locations().removeBlockReportListener(reportListener));

@@ -80,6 +80,9 @@ public final class ScratchServer implements AutoCloseable {
     /** The commit position trails by a varying number of records, so that every branch of the undo log is taken. */
     private static final int MAX_COMMIT_LAG = 11;
 
+    /** The first change after a promotion carries an epoch id. */
+    private static final int RECORDS_PER_EPOCH_ID = 512;
+
     private static final int BLOCKS_PER_DELAYED_REPORT = 16;
 
     /** A large cluster often has an unreported volume. One is so during the first part of each period. */
@@ -246,6 +249,9 @@ public final class ScratchServer implements AutoCloseable {
 
         @Override
         public long append(EditRecord.Builder builder) {
+            if (transactionId % RECORDS_PER_EPOCH_ID == 0 && MetadataState.isChange(builder)) {
+                builder.setEpochId(transactionId);
+            }
             EditRecord record =
                     EditRecords.buildRecord(builder, runtime.getClock().wallTimeMillis());
             prepareAsReplay(record);

@@ -104,6 +104,10 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         return state;
     }
 
+    public StandingServices getStandingServices() {
+        return standingServices;
+    }
+
     /** Returns the services of the current epoch, or null unless this server is active. */
     public @Nullable ActiveServices getActiveServices() {
         return activeServices;

@@ -55,14 +55,13 @@ class SealedBlocksTest {
         long blockId = addClosedBlock();
         report(1, blockId, blocks.getStamp(blockId), LENGTH, REPLICA_STATUS_FINALIZED);
 
-        int boundBeforeSeal = blocks.getReplicaBound(blockId);
         blocks.sealPrefix(blockId, 300);
         report(2, blockId, blocks.getStamp(blockId), 300, REPLICA_STATUS_FINALIZED);
 
         assertThat(locations.getCurrentNodes(blockId)).containsExactlyInAnyOrder(1, 2);
         assertThat(locations.getCoveredBlockCount()).isEqualTo(1);
         assertThat(locations.findIrregularSlot(0, blocks.getSlotCount())).isEqualTo(-1);
-        assertThat(blocks.getReplicaBound(blockId)).isEqualTo(boundBeforeSeal);
+        assertThat(blocks.getReplicaBound(blockId)).isEqualTo(ReplicaBoundRules.ALL_NODES_BOUND);
         assertThatIllegalStateException().isThrownBy(() -> blocks.reopen(blockId, new int[] {1}));
 
         blocks.delete(blockId);

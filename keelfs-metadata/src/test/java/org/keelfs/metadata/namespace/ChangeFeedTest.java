@@ -18,6 +18,7 @@ import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ChangeRange;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.Complete;
@@ -262,6 +263,44 @@ class ChangeFeedTest extends NamespaceFixture {
     }
 
     @Test
+    void letsOnlyASuperuserStartTheRecordingOfEveryChange() {
+        user = "alice";
+        assertRefused(ErrorKind.ACCESS_DENIED, createStart("/"));
+        assertRefused(ErrorKind.ACCESS_DENIED, createStart("//"));
+        assertThat(readPage("/", 0).getAfterTxid()).isNotZero();
+        assertThat(image.namespace().getChangeFeed().hasWatches()).isFalse();
+
+        user = SUPERUSER;
+        long position = startWatch("/");
+        makeDirectory("/runs/a", 0755);
+        user = "alice";
+        assertThat(readEvents("/", position)).containsExactly("CREATE /runs/a");
+    }
+
+    @Test
+    void stoppedWatchIsAGapForItsReadersAndNoPollRestartsIt() throws ClientException {
+        makeDirectory("/runs/below", 0755);
+        long belowPosition = startWatch("/runs/below");
+        long position = startWatch("/runs");
+        CompletableFuture<Object> heldRead = submit(createRead("/runs", position, 10_000));
+
+        assertThat(service.getFeedCalls().stopWatch("/runs/")).isTrue();
+        assertThat(service.getFeedCalls().stopWatch("/runs")).isFalse();
+
+        assertThat(simulation.awaitResult(heldRead)).isEqualTo(ChangeRange.UNWATCHED);
+        failOver();
+        makeDirectory("/runs/unrecorded", 0755);
+        assertThat(readPage("/runs", position).getAfterTxid()).isNotEqualTo(position);
+        assertThat(image.namespace().getChangeFeed().getWatches())
+                .extracting(Watch::getPath)
+                .containsExactly("/runs/below");
+        makeDirectory("/runs/below/a", 0755);
+        assertThat(readEvents("/runs/below", belowPosition)).containsExactly("CREATE /runs/below/a");
+        startWatch("/runs");
+        assertThat(readPage("/runs", position).getAfterTxid()).isGreaterThan(position);
+    }
+
+    @Test
     void needsFeatureVersion4() {
         featureVersion = new FeatureVersion();
         featureVersion.raiseTo(FeatureVersion.V3);
@@ -274,6 +313,8 @@ class ChangeFeedTest extends NamespaceFixture {
         long position = startWatch("/runs");
         writeFile("/other/unrecorded", 0);
 
+        assertThat(call(createRead("/other", position, 0))).isEqualTo(ChangeRange.UNWATCHED);
+        startWatch("/other");
         assertThat(readPage("/other", position).getAfterTxid()).isGreaterThan(position);
         assertThat(readPage("/runs", position + 100).getAfterTxid()).isLessThan(position + 100);
     }
@@ -372,25 +413,27 @@ class ChangeFeedTest extends NamespaceFixture {
         makeDirectory("/other/a", 0755);
 
         assertThat(readEvents("/runs", position)).containsExactly("CREATE /runs/a");
-        assertThat(readPage("/other", position).getAfterTxid()).isGreaterThan(position);
+        assertThat(call(createRead("/other", position, 0))).isEqualTo(ChangeRange.UNWATCHED);
     }
 
     @Test
     void replacesAnIdleWatchAtTheUsersLimit() {
+        user = "bob";
+        startWatch("/runs");
         user = "alice";
         for (int index = 0; index < 512; index++) {
             readPage("/runs/" + index, 0);
         }
         assertRefused(ErrorKind.IO, createStart("/other"));
         user = "bob";
-        startWatch("/runs");
+        readPage("/runs/bob", 0);
 
         user = "alice";
         simulation.runFor(Duration.ofMinutes(2));
         readPage("/runs/0", 0);
         startWatch("/other");
         assertThat(image.namespace().getChangeFeed().getWatches())
-                .hasSize(513)
+                .hasSize(514)
                 .extracting(watch -> watch.getPath())
                 .contains("/runs/0", "/runs", "/other");
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,11 +23,13 @@ import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.CheckUpload;
 import org.keelfs.metadata.api.ClientRequest.CommitObject;
 import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.DeleteObject;
 import org.keelfs.metadata.api.ClientRequest.GetAclStatus;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
@@ -39,11 +42,14 @@ import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
+import org.keelfs.metadata.api.ClientRequest.StageObject;
 import org.keelfs.metadata.api.ClientRequest.StartUpload;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
+import org.keelfs.metadata.api.StagedObject;
+import org.keelfs.metadata.namespace.object.ObjectPaths;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.DeleteObjectRequest;
 import org.keelfs.metadata.s3.proto.ListObjectsRequest;
@@ -54,6 +60,8 @@ import org.keelfs.metadata.s3.proto.ObjectListing;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.ObjectStatus;
 import org.keelfs.metadata.s3.proto.OpenObjectRequest;
+import org.keelfs.metadata.s3.proto.OpenSource;
+import org.keelfs.metadata.s3.proto.StageObjectRequest;
 import org.keelfs.metadata.s3.proto.StartUploadRequest;
 
 class ObjectCallsTest extends NamespaceFixture {
@@ -86,6 +94,73 @@ class ObjectCallsTest extends NamespaceFixture {
         ContentSummary summary = call(new GetContentSummary(BUCKET));
         assertThat(List.of(summary.fileCount(), summary.length(), summary.spaceConsumed()))
                 .containsExactly(1L, 2500L, 7500L);
+    }
+
+    @Test
+    void storesASmallObjectWithTwoCallsAndRepeatsTheCommit() {
+        CommitObject commit = stageOpenObject("key");
+        CallContext context = createContext();
+        long modificationTime = call(context, commit);
+        failOver();
+
+        assertThat(call(createRetry(context), commit)).isEqualTo(modificationTime);
+        assertThat(getBlocks("/data/key")).extracting(BlockVersion::length).containsExactly(10L);
+        assertThat(image.namespace().getOpenFileCount()).isZero();
+        assertThat(call(new GetContentSummary(BUCKET)).spaceConsumed()).isEqualTo(30);
+    }
+
+    @Test
+    void stagesNothingForARefusedUploadOrOutsideTheStagingDirectory() {
+        assertRefused(ErrorKind.UPLOAD_NOT_FOUND, createStage(user, createCommit("key")));
+        putObject("key", 1);
+
+        assertRefused(ErrorKind.UPLOAD_NOT_FOUND, createStage("bob", createCommit("key")));
+        assertRefused(
+                ErrorKind.PRECONDITION_FAILED,
+                createStage(user, createCommit("key").setCondition(IF_ABSENT)));
+    }
+
+    @Test
+    void leavesTheRefusalOfAFirstBlockToItsWriter() {
+        putObject("other", 1);
+        user = SUPERUSER;
+        call(new SetQuota(BUCKET, 100, BLOCK_SIZE));
+        user = "alice";
+
+        StagedObject staged = call(createStage(user, createCommit("key")));
+
+        assertThat(staged.firstBlock()).isNull();
+        assertRefused(
+                ErrorKind.SPACE_QUOTA_EXCEEDED, new AddBlock("", staged.status().fileId(), WRITER, null, List.of()));
+    }
+
+    @Test
+    void publishesAnOpenSourceOnlyWithItsReportedReplicas() {
+        CommitObject commit = stageOpenObject("key");
+        long blockId = commit.request().getOpenSource().getLastBlockId();
+        cluster.nodesByBlock.put(blockId, new int[] {0});
+        CallContext context = createContext();
+        assertFails(ErrorKind.RETRIABLE, submit(context, commit));
+        CompletableFuture<Object> retry = submit(createRetry(context), commit);
+        assertThat(exists("/data/key")).isFalse();
+
+        cluster.nodesByBlock.remove(blockId);
+        service.onIncrementalReport(blockId);
+
+        assertThat(simulation.awaitResult(retry)).isInstanceOf(Long.class);
+        assertThat(openObject("key").getLength()).isEqualTo(10);
+    }
+
+    @Test
+    void publishesNoOpenSourceOfAnotherWriterOrAfterItsDeletion() {
+        CommitObjectRequest.Builder request = stageOpenObject("key").request().toBuilder();
+        CommitObject commit = new CommitObject(request.build());
+        request.getOpenSourceBuilder().setClientName("other");
+        assertRefused(ErrorKind.LEASE_EXPIRED, new CommitObject(request.build()));
+
+        call(new Delete(createStage(user, request).request().getPath(), false));
+
+        assertRefused(ErrorKind.LEASE_EXPIRED, commit);
     }
 
     @Test
@@ -480,6 +555,32 @@ class ObjectCallsTest extends NamespaceFixture {
         return createCommit(key)
                 .addSourceFileIds(getStatus(path).fileId())
                 .setAttributes(ObjectAttributes.newBuilder().setEtag("tag" + temporaryFileCount));
+    }
+
+    static StageObject createStage(String userName, CommitObjectRequest.Builder commit) {
+        return new StageObject(StageObjectRequest.newBuilder()
+                .setCommit(commit)
+                .setPath(ObjectPaths.getStagingPath(userName, commit.getName().getDirectory()) + "/staged")
+                .setClientName(WRITER)
+                .setReplication(3)
+                .setBlockSize(BLOCK_SIZE)
+                .build());
+    }
+
+    /** Returns the commit of a staged file of 10 bytes, which is still open. */
+    private CommitObject stageOpenObject(String key) {
+        call(new StartUpload(
+                StartUploadRequest.newBuilder().setName(createName(key)).build()));
+        StagedObject staged = call(createStage(user, createCommit(key)));
+        BlockVersion block = staged.firstBlock().block();
+        return new CommitObject(createCommit(key)
+                .addSourceFileIds(staged.status().fileId())
+                .setOpenSource(OpenSource.newBuilder()
+                        .setClientName(WRITER)
+                        .setLastBlockId(block.blockId())
+                        .setLastBlockGeneration(block.generation())
+                        .setLastBlockLength(10))
+                .build());
     }
 
     private DeleteObject createDeleteByFileId(String key) {

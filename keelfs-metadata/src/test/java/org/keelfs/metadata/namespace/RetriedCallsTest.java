@@ -705,6 +705,12 @@ class RetriedCallsTest extends NamespaceFixture {
             simulation.runFor(Duration.ofMinutes(5));
             return steps.prepareCommit();
         }
+        if (type == ClientRequest.StageObject.class) {
+            call(new ClientRequest.StartUpload(
+                    StartUploadRequest.newBuilder().setName(object).build()));
+            return ObjectCallsTest.createStage(
+                    user, CommitObjectRequest.newBuilder().setName(object));
+        }
         BlockVersion block = withLength(startFile("/open"), 10);
         BlockVersion renewed = call(new UpdateBlockForPipeline(WRITER, block)).block();
         return Stream.<Change<?>>of(

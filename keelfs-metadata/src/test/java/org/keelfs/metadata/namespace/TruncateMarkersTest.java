@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetXAttrs;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ClientRequest.RemoveXAttr;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.ExtendedAttribute.Namespace;
@@ -76,6 +80,36 @@ class TruncateMarkersTest extends NamespaceFixture {
 
         truncateFile(BLOCK_SIZE + 1);
         assertThat(call(new GetXAttrs("/f", List.of()))).hasSize(Limits.MAX_XATTR_COUNT);
+    }
+
+    @Test
+    void truncatesAndRemovesAttributesWhileTheirTableIsFull() {
+        List<String> paths =
+                IntStream.range(0, 20).mapToObj(index -> "/" + index).toList();
+        paths.forEach(path -> writeFile(path, 2));
+        call(createAttributeRequest(Namespace.USER, "first"));
+        for (int valueBytes : new int[] {16_000, 1}) {
+            ExtendedAttribute attribute =
+                    new ExtendedAttribute(Namespace.USER, "a", ByteString.copyFrom(new byte[valueBytes]));
+            Object answer = Done.INSTANCE;
+            for (int index = 0; answer == Done.INSTANCE; index++) {
+                String path = "/filler/" + valueBytes + "/" + index;
+                answer = simulation.awaitResult(submit(new Mkdirs(path, 0755, true)));
+                answer = answer instanceof ClientException
+                        ? answer
+                        : simulation.awaitResult(submit(new SetXAttr(path, attribute, true, false)));
+            }
+        }
+        assertRefused(ErrorKind.IO, createAttributeRequest(Namespace.USER, "excess"));
+
+        for (String path : paths) {
+            assertThat(call(new Truncate(path, 1, WRITER))).isTrue();
+        }
+        truncateFile(1);
+        call(new RemoveXAttr(
+                "/f", createAttributeRequest(Namespace.USER, "first").attribute()));
+
+        assertThat(getMarker()).isNotEqualTo(TruncateMarkers.NONE);
     }
 
     private static SetXAttr createAttributeRequest(Namespace namespace, String name) {

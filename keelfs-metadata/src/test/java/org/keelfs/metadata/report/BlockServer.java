@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +16,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
@@ -57,6 +61,9 @@ public final class BlockServer implements EditLog {
     public RosterMonitor monitor;
     public RollbackDetector rollbackDetector;
 
+    /** How long a chunk seems to take, because a simulated task takes no time. */
+    Duration chunkTime = Duration.ZERO;
+
     private final NodeRuntime runtime;
     private final Configuration configuration;
     private final EventLoop applyLoop;
@@ -74,14 +81,15 @@ public final class BlockServer implements EditLog {
         this.journal = journal;
         runtime = machine.start();
         // A scripted node does not wait for acknowledgements.
-        configuration = Configuration.of(settings).with(ReportServerSettings.CHUNK_WINDOW, 256);
+        ConfigKey<Integer> windowKey = ReportServerSettings.CHUNK_WINDOW;
+        configuration = Configuration.of(settings).with(windowKey, settings.getOrDefault(windowKey.name(), "256"));
         applyLoop = runtime.getEventLoop("apply");
         liveness = new Liveness(configuration, roster);
         safeMode = new SafeMode(configuration, runtime.getClock(), applyLoop, blocks, locations);
         heartbeatServer = new HeartbeatServer(runtime, roster, liveness);
         ReplicaScanner scanner = new ReplicaScanner(runtime, blocks, locations);
         reportServer = new ReportServer(
-                runtime,
+                createReportRuntime(),
                 configuration,
                 applyLoop,
                 roster,
@@ -284,5 +292,28 @@ public final class BlockServer implements EditLog {
     @Override
     public long getCommittedTransactionId() {
         return appliedCount;
+    }
+
+    private NodeRuntime createReportRuntime() {
+        Clock clock = new Clock() {
+            @Override
+            public long nowNanos() {
+                boolean beginsChunk = chunkTime.isPositive()
+                        && StackWalker.getInstance()
+                                .walk(frames -> frames.limit(2)
+                                        .anyMatch(frame -> frame.getMethodName().equals("beginChunk")));
+                return runtime.getClock().nowNanos() - (beginsChunk ? chunkTime.toNanos() : 0);
+            }
+
+            @Override
+            public long wallTimeMillis() {
+                return runtime.getClock().wallTimeMillis();
+            }
+        };
+        return (NodeRuntime) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {NodeRuntime.class},
+                (_, method, arguments) ->
+                        method.getReturnType() == Clock.class ? clock : method.invoke(runtime, arguments));
     }
 }

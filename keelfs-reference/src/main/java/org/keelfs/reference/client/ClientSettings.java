@@ -24,6 +24,11 @@ import org.xml.sax.InputSource;
 public final class ClientSettings {
     public static final String RPC_ADDRESS_PREFIX = "dfs.namenode.rpc-address.";
 
+    /** Names the {@code krb5.conf} of a secure cluster. Hadoop's own key names the user's ticket cache. */
+    public static final String KERBEROS_CONFIG_KEY = "keelfs.bench.krb5-conf";
+
+    static final String TICKET_CACHE_KEY = "hadoop.security.kerberos.ticket.cache.path";
+
     private static final String DEFAULT_URI_KEY = "fs.defaultFS";
     private static final List<String> ADDRESS_KEY_PREFIXES = List.of(
             DEFAULT_URI_KEY,

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,10 +51,18 @@ final class ScriptDriver implements ClientDriver {
         ClientSettings.writeFile(directory.resolve("core-site.xml"), settings);
         // Hadoop loads hdfs-default.xml after core-site.xml, so the dfs keys must be in this file too.
         ClientSettings.writeFile(directory.resolve("hdfs-site.xml"), settings);
+        Map<String, String> environment =
+                new HashMap<>(Map.of("HADOOP_USER_NAME", userName, "HADOOP_CONF_DIR", directory.toString()));
+        String kerberosConfig = settings.get(ClientSettings.KERBEROS_CONFIG_KEY);
+        if (kerberosConfig != null) {
+            environment.put("KRB5_CONFIG", kerberosConfig);
+            environment.put("KRB5CCNAME", settings.get(ClientSettings.TICKET_CACHE_KEY));
+            environment.put("JDK_JAVA_OPTIONS", "-Djava.security.krb5.conf='" + kerberosConfig + "'");
+        }
         return new ScriptDriver(
                 interpreter,
                 scriptName,
-                Map.of("HADOOP_USER_NAME", userName, "HADOOP_CONF_DIR", directory.toString()),
+                environment,
                 ClientSettings.getDefaultUri(settings).toString(),
                 directory);
     }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
 import org.keelfs.s3.signature.SignatureChain;
@@ -41,7 +44,7 @@ public final class Payload {
     /** A digest that the request states. A trailer has its value only at the end of the body. */
     private record Expectation(ChecksumAlgorithm algorithm, IOSupplier<byte[]> value, S3Error error, String source) {}
 
-    private final InputStream input;
+    private InputStream input;
     private final long length;
     private final List<Expectation> expectations = new ArrayList<>();
     private final Map<ChecksumAlgorithm, byte[]> results = new EnumMap<>(ChecksumAlgorithm.class);
@@ -104,6 +107,16 @@ public final class Payload {
                     "The checksum must be of the algorithm " + algorithm + ", got " + checksumAlgorithm);
             checksumAlgorithm = algorithm;
         }
+    }
+
+    /** Receives a payload that is not empty and fits into one buffer, without verifying it. Returns false for any other. */
+    public boolean tryReadAhead() throws IOException {
+        if (length <= 0 || length > BUFFER_BYTES) {
+            return false;
+        }
+        input = new SequenceInputStream(
+                new ByteArrayInputStream(input.readNBytes((int) length)), CloseShieldInputStream.wrap(input));
+        return true;
     }
 
     /** Returns the whole verified payload, which must have at most {@code maxBytes}. */

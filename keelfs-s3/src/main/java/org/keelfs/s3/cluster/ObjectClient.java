@@ -10,27 +10,33 @@ import java.io.IOException;
 import java.security.PrivilegedAction;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 import org.apache.hadoop.hdfs.protocolPB.PBHelperClient;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.BytesValue;
 import org.apache.hadoop.thirdparty.protobuf.RpcController;
 import org.apache.hadoop.thirdparty.protobuf.ServiceException;
 import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.gateway.client.GatewayProxyProvider;
+import org.keelfs.gateway.client.MergedWriteCalls;
 import org.keelfs.gateway.client.ProtobufProxyFactory;
 import org.keelfs.gateway.client.UserFileSystems.UserClient;
 import org.keelfs.gateway.http.ClientConnection;
 import org.keelfs.hdfs.namenode.ObjectCalls;
 import org.keelfs.hdfs.rpc.ExceptionClassNames;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.object.ObjectPaths;
 import org.keelfs.metadata.s3.proto.BucketList;
 import org.keelfs.metadata.s3.proto.CommitCompactionRequest;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
@@ -46,6 +52,7 @@ import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.ObjectStatus;
 import org.keelfs.metadata.s3.proto.OpenObjectRequest;
 import org.keelfs.metadata.s3.proto.S3Credential;
+import org.keelfs.metadata.s3.proto.StageObjectRequest;
 import org.keelfs.metadata.s3.proto.StartUploadRequest;
 import org.keelfs.metadata.s3.proto.UploadTarget;
 import org.keelfs.s3.wire.S3Error;
@@ -70,9 +77,11 @@ public final class ObjectClient {
 
     private final DistributedFileSystem fileSystem;
     private final ObjectProtocol server;
+    private final String userName;
 
     public ObjectClient(UserClient client) {
         fileSystem = client.sharedFileSystem();
+        userName = client.user().getUserName();
         server = PROXIES.asMap()
                 .computeIfAbsent(
                         fileSystem,
@@ -94,9 +103,7 @@ public final class ObjectClient {
 
     Version openObject(OpenObjectRequest request) throws IOException {
         BytesValue response = sendRequest(server::getObject, request);
-        var blocks = response.getUnknownFields()
-                .getField(ObjectCalls.BLOCKS_FIELD_NUMBER)
-                .getLengthDelimitedList();
+        List<ByteString> blocks = getExtraField(response, ObjectCalls.BLOCKS_FIELD_NUMBER);
         return new Version(
                 ObjectStatus.parseFrom(response.getValue().asReadOnlyByteBuffer()),
                 blocks.isEmpty() ? null : PBHelperClient.convert(LocatedBlocksProto.parseFrom(blocks.getFirst())));
@@ -151,6 +158,32 @@ public final class ObjectClient {
                         .setName(name)
                         .setAttributes(attributes)
                         .build());
+    }
+
+    /** Returns where the user's staging directory is expected, whether or not it exists. */
+    String getStagingPath(String bucketDirectory) {
+        return ObjectPaths.getStagingPath(userName, bucketDirectory);
+    }
+
+    /** Checks {@code commit}, creates the file {@code path} with a block, and passes both to {@code calls}. */
+    void stageObject(CommitObjectRequest commit, Path path, MergedWriteCalls calls) throws IOException {
+        BytesValue response = sendRequest(
+                server::stageObject,
+                StageObjectRequest.newBuilder()
+                        .setCommit(commit)
+                        .setPath(path.toString())
+                        .setClientName(fileSystem.getClient().getClientName())
+                        .setReplication(fileSystem.getDefaultReplication())
+                        .setBlockSize(fileSystem.getDefaultBlockSize())
+                        .build());
+        List<ByteString> block = getExtraField(response, ObjectCalls.FIRST_BLOCK_FIELD_NUMBER);
+        calls.setCreatedFile(
+                PBHelperClient.convert(
+                        HdfsFileStatusProto.parseFrom(getExtraField(response, ObjectCalls.STAGED_STATUS_FIELD_NUMBER)
+                                .getFirst())),
+                block.isEmpty()
+                        ? null
+                        : PBHelperClient.convertLocatedBlockProto(LocatedBlockProto.parseFrom(block.getFirst())));
     }
 
     /** Returns the modification time. */
@@ -220,6 +253,10 @@ public final class ObjectClient {
                         null,
                         BUFFER_BYTES,
                         null);
+    }
+
+    private static List<ByteString> getExtraField(BytesValue response, int fieldNumber) {
+        return response.getUnknownFields().getField(fieldNumber).getLengthDelimitedList();
     }
 
     private static <R> R call(RemoteMethod method, Message request, Parser<R> parser) throws IOException {

@@ -40,6 +40,9 @@ public interface ObjectProtocol {
     BytesValue startUpload(@Nullable RpcController controller, BytesValue request) throws IOException, ServiceException;
 
     @AtMostOnce
+    BytesValue stageObject(@Nullable RpcController controller, BytesValue request) throws IOException, ServiceException;
+
+    @AtMostOnce
     BytesValue commitObject(@Nullable RpcController controller, BytesValue request)
             throws IOException, ServiceException;
 

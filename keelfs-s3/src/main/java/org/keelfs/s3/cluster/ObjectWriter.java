@@ -6,19 +6,22 @@ import java.util.UUID;
 import org.apache.commons.io.output.ProxyOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.io.IOUtils;
+import org.keelfs.gateway.client.MergedWriteCalls;
 import org.keelfs.gateway.client.RequestRetries;
 import org.keelfs.gateway.http.ClientConnection;
 import org.keelfs.gateway.http.TransferFailures;
 import org.keelfs.gateway.transfer.TemporaryFiles;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
+import org.keelfs.metadata.s3.proto.OpenSource;
 import org.keelfs.metadata.s3.proto.UploadTarget;
 import org.keelfs.s3.body.Payload;
 import org.keelfs.s3.wire.S3Error;
 import org.keelfs.s3.wire.S3Exception;
 
-/** Stores an object or a part: it writes and closes a temporary file, which one record then publishes. */
+/** Stores an object or a part: it writes a temporary file, which one call then closes and publishes. */
 public final class ObjectWriter {
     private final ObjectClient client;
     private final ClientConnection connection;
@@ -28,10 +31,45 @@ public final class ObjectWriter {
     /** Fails if the commit of {@code request} would fail now. The request has no sources, and its attributes have no digests. */
     public ObjectWriter(ObjectClient client, ClientConnection connection, CommitObjectRequest request)
             throws IOException {
+        this(client, connection, request, client.getUploadTarget(request));
+    }
+
+    private ObjectWriter(
+            ObjectClient client, ClientConnection connection, CommitObjectRequest request, UploadTarget target) {
         this.client = client;
         this.connection = connection;
         this.request = request;
-        target = client.getUploadTarget(request);
+        this.target = target;
+    }
+
+    /**
+     * Stores a small object with two calls. Returns false, with {@code payload} still readable, for a part, a directory, an empty or
+     * large object, and a user without a staging directory.
+     */
+    public static boolean tryWriteSmallObject(
+            ObjectClient client, ClientConnection connection, CommitObjectRequest request, Payload payload)
+            throws IOException {
+        // The body comes first, because a block whose pipeline waits for a slow client could be taken for abandoned.
+        if (!request.getName().getUploadId().isEmpty()
+                || request.getName().getKey().endsWith("/")
+                || !payload.tryReadAhead()) {
+            return false;
+        }
+        RetryTimeouts.startShortTimeout();
+        try {
+            var _ = new ObjectWriter(client, connection, request, UploadTarget.getDefaultInstance())
+                    .writeFile(
+                            client.getStagingPath(request.getName().getDirectory()),
+                            payload,
+                            /* stagesInOneCall= */ true);
+            return true;
+        } catch (S3Exception e) {
+            // Only the first call has this error for an upload that is not in parts.
+            if (e.getError() != S3Error.NO_SUCH_UPLOAD) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** Returns the attributes of the multipart upload to which a part belongs. */
@@ -54,10 +92,18 @@ public final class ObjectWriter {
             connection.markBodyRead();
             return commitObject(client, connection, createCommit(payload).build());
         }
-        Path path = new Path(null, null, prepareStagingDirectory() + "/" + UUID.randomUUID() + ".tmp");
+        return writeFile(prepareStagingDirectory(), payload, /* stagesInOneCall= */ false);
+    }
+
+    private long writeFile(String stagingDirectory, Payload payload, boolean stagesInOneCall) throws IOException {
+        Path path = new Path(null, null, stagingDirectory + "/" + UUID.randomUUID() + ".tmp");
         RequestRetries retries = RequestRetries.CURRENT.get();
         DFSOutputStream output = null;
-        try {
+        try (MergedWriteCalls calls = MergedWriteCalls.interceptCalls(path.toString())) {
+            if (stagesInOneCall) {
+                client.stageObject(request, path, calls);
+                retries.markEffect();
+            }
             output = client.createPrivateFile(
                     path,
                     client.getFileSystem().getDefaultReplication(),
@@ -68,7 +114,10 @@ public final class ObjectWriter {
             return commitObject(
                     client,
                     connection,
-                    createCommit(payload).addSourceFileIds(output.getFileId()).build());
+                    createCommit(payload)
+                            .addSourceFileIds(output.getFileId())
+                            .setOpenSource(createOpenSource(calls))
+                            .build());
         } catch (IOException | RuntimeException e) {
             if (retries.mayHaveEffect()) {
                 TemporaryFiles.deleteFile(client.getFileSystem(), path);
@@ -89,6 +138,17 @@ public final class ObjectWriter {
 
     private CommitObjectRequest.Builder createCommit(Payload payload) {
         return request.toBuilder().mergeAttributes(payload.getDigests());
+    }
+
+    private OpenSource.Builder createOpenSource(MergedWriteCalls calls) {
+        OpenSource.Builder source = OpenSource.newBuilder()
+                .setClientName(client.getFileSystem().getClient().getClientName());
+        ExtendedBlock lastBlock = calls.getLastBlock();
+        return lastBlock == null
+                ? source
+                : source.setLastBlockId(lastBlock.getBlockId())
+                        .setLastBlockGeneration(lastBlock.getGenerationStamp())
+                        .setLastBlockLength(lastBlock.getNumBytes());
     }
 
     private String prepareStagingDirectory() throws IOException {

@@ -52,9 +52,18 @@ final class ObjectWrites {
 
     private static void storeBody(Exchange exchange, CommitObjectRequest commit) throws IOException {
         Payload payload = exchange.openBody();
-        ObjectWriter writer = new ObjectWriter(exchange.client(), exchange.connection(), commit);
-        payload.requireAlgorithm(ChecksumAlgorithm.parseName(writer.getUpload().getChecksumAlgorithm()));
-        var _ = writer.writeObject(payload);
+        // A client that awaits "100 Continue" gets a refusal before it sends its body.
+        ObjectWriter writer = exchange.request().findHeader("expect") == null
+                ? null
+                : new ObjectWriter(exchange.client(), exchange.connection(), commit);
+        if (!ObjectWriter.tryWriteSmallObject(exchange.client(), exchange.connection(), commit, payload)) {
+            if (writer == null) {
+                writer = new ObjectWriter(exchange.client(), exchange.connection(), commit);
+            }
+            payload.requireAlgorithm(
+                    ChecksumAlgorithm.parseName(writer.getUpload().getChecksumAlgorithm()));
+            var _ = writer.writeObject(payload);
+        }
         ObjectHeaders.putETag(exchange, payload.getDigests());
         ObjectHeaders.putChecksum(exchange, payload.getDigests());
     }

@@ -16,6 +16,7 @@ import org.keelfs.storage.copy.proto.CopyPiece;
 import org.keelfs.storage.copy.proto.CopyRequest;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -29,6 +30,10 @@ import org.keelfs.storage.replica.VolumeStatus;
 final class IncomingCopy {
     private static final OrderResult VOLUME_TIMED_OUT =
             OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the target volume has timed out");
+
+    /** The volume can list the replica when it returns, so the server must ask before it repeats the copy (I8). */
+    private static final OrderResult FINALIZATION_TIMED_OUT = OrderProtocol.createResult(
+            Outcome.OUTCOME_UNKNOWN, "the target volume has timed out during the replica's finalization");
 
     private final ThrottledIo context;
     private final PieceBuffers buffers;
@@ -47,6 +52,7 @@ final class IncomingCopy {
     private long writtenBytes;
     private boolean awaitingBandwidth;
     private boolean workerBusy;
+    private volatile boolean finalizing;
 
     /** Requests the replica. {@code callback} runs once, never within this call. */
     IncomingCopy(
@@ -178,11 +184,17 @@ final class IncomingCopy {
                 if (version.getSealed()) {
                     deleteNewerCorruptReplica();
                 }
+                finalizing = true;
                 writer.finalizeReplica();
             }
             return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_DONE, ""));
         } catch (IOException e) {
-            return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, e.toString()));
+            boolean hasVolumeTimedOut = e instanceof ReplicaException refusal
+                    && refusal.getReason() == ReplicaException.Reason.VOLUME_UNAVAILABLE;
+            return Optional.of(
+                    finalizing && hasVolumeTimedOut
+                            ? FINALIZATION_TIMED_OUT
+                            : OrderProtocol.createResult(Outcome.OUTCOME_FAILED, e.toString()));
         }
     }
 
@@ -223,7 +235,10 @@ final class IncomingCopy {
             buffers.releasePiece(piece);
         }
         if (finalResult.isPresent()) {
-            finishCopy(finalResult.get());
+            finishCopy(
+                    finalizing && finalResult.get().equals(VOLUME_TIMED_OUT)
+                            ? FINALIZATION_TIMED_OUT
+                            : finalResult.get());
         } else {
             workerBusy = false;
             writtenBytes += piece.data().capacity();

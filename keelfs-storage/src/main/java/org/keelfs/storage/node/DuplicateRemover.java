@@ -55,7 +55,10 @@ final class DuplicateRemover {
 
     private void removeDuplicates(long blockId) {
         Replica listed = store.findReplica(blockId);
-        if (listed != null && listed.state() == ReplicaState.FINALIZED && readGate.isReadable(listed)) {
+        if (listed != null
+                && listed.state() == ReplicaState.FINALIZED
+                && readGate.isValidated(listed.volumeIndex())
+                && readGate.isReadable(listed)) {
             try {
                 store.trashDuplicates(listed);
             } catch (IOException e) {

@@ -16,6 +16,11 @@ final class TokenClock implements Clock {
     /** Smaller differences between two offsets of a server come from delayed replies. */
     private static final long MIN_CORRECTION_MILLIS = 60_000;
 
+    /** The lowest of all offsets, which applies until the monotonic time {@code expiryMillis}. */
+    private record LowestOffset(long offsetMillis, long expiryMillis) {}
+
+    private static final LowestOffset NO_OFFSET = new LowestOffset(Long.MAX_VALUE / 2, Long.MAX_VALUE);
+
     private final Clock localClock;
 
     private final long lifetimeMillis;
@@ -25,6 +30,9 @@ final class TokenClock implements Clock {
 
     /** The offsets that servers had earlier, and the monotonic time at which the last token of each expires. */
     private final NavigableMap<Long, Long> expiryMillisByOffset = new TreeMap<>();
+
+    /** Clients' requests read this, so that they do not queue for the lock that heartbeats take (I12). */
+    private volatile LowestOffset lowestOffset = NO_OFFSET;
 
     TokenClock(Clock localClock, Duration tokenLifetime) {
         this.localClock = localClock;
@@ -39,7 +47,7 @@ final class TokenClock implements Clock {
             expiryMillisByOffset.tailMap(previousOffsetMillis).clear();
             expiryMillisByOffset.put(previousOffsetMillis, monotonicMillis + lifetimeMillis);
         }
-        removeExpiredOffsets(monotonicMillis);
+        updateLowestOffset(monotonicMillis);
     }
 
     /** Returns the lag of the lowest earlier offset, unless a server still has that offset. */
@@ -63,6 +71,7 @@ final class TokenClock implements Clock {
             expiryMillisByOffset.put(
                     localOffsetMillis - lag.seconds() * 1000,
                     Math.min(lag.expirySeconds() * 1000 - localOffsetMillis, getMonotonicMillis() + lifetimeMillis));
+            updateLowestOffset(getMonotonicMillis());
         }
     }
 
@@ -72,23 +81,27 @@ final class TokenClock implements Clock {
     }
 
     @Override
-    public synchronized long wallTimeMillis() {
+    public long wallTimeMillis() {
         long monotonicMillis = getMonotonicMillis();
-        long earliestMillis = localClock.wallTimeMillis();
-        for (long offsetMillis : offsetMillisByServer.values()) {
-            earliestMillis = Math.min(earliestMillis, monotonicMillis + offsetMillis);
+        LowestOffset lowest = lowestOffset;
+        if (lowest.expiryMillis() < monotonicMillis) {
+            lowest = updateLowestOffset(monotonicMillis);
         }
-        removeExpiredOffsets(monotonicMillis);
-        return expiryMillisByOffset.isEmpty()
-                ? earliestMillis
-                : Math.min(earliestMillis, monotonicMillis + expiryMillisByOffset.firstKey());
+        return Math.min(localClock.wallTimeMillis(), monotonicMillis + lowest.offsetMillis());
     }
 
-    private void removeExpiredOffsets(long monotonicMillis) {
+    private synchronized LowestOffset updateLowestOffset(long monotonicMillis) {
         while (!expiryMillisByOffset.isEmpty()
                 && expiryMillisByOffset.firstEntry().getValue() < monotonicMillis) {
             expiryMillisByOffset.pollFirstEntry();
         }
+        Map.Entry<Long, Long> earlier = expiryMillisByOffset.firstEntry();
+        long offsetMillis = offsetMillisByServer.values().stream().reduce(NO_OFFSET.offsetMillis(), Math::min);
+        LowestOffset lowest = earlier != null && earlier.getKey() < offsetMillis
+                ? new LowestOffset(earlier.getKey(), earlier.getValue())
+                : new LowestOffset(offsetMillis, Long.MAX_VALUE);
+        lowestOffset = lowest;
+        return lowest;
     }
 
     private long getLocalOffsetMillis() {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.CopyPrefixOrder;
+import org.keelfs.core.order.proto.DeleteOrder;
 import org.keelfs.core.order.proto.FenceOrder;
 import org.keelfs.core.order.proto.FinalizeOrder;
 import org.keelfs.core.order.proto.Order;
@@ -66,6 +67,9 @@ public final class OrderExecutor {
     /** For each block, the admitted deletions that have not finished. */
     private final Long2IntOpenHashMap deletionCounts = new Long2IntOpenHashMap(0);
 
+    /** The same for the finalizations of block recovery. */
+    private final Long2IntOpenHashMap finalizationCounts = new Long2IntOpenHashMap(0);
+
     public OrderExecutor(
             NodeRuntime runtime,
             EventLoop loop,
@@ -91,14 +95,14 @@ public final class OrderExecutor {
     void executeOrder(Order order, Consumer<OrderResult> callback) {
         switch (order.getKindCase()) {
             case CONFIRM -> startConfirmation(order.getConfirm(), callback);
-            case DELETE -> startDeletion(order.getDelete().getReplicasList(), callback);
+            case DELETE -> startDeletion(order.getDelete(), callback);
             case COPY -> copies.startCopy(order.getCopy(), callback);
             case CANCEL_COPY -> {
                 cancelCopy(order.getCancelCopy().getBlockId());
                 callback.accept(DONE);
             }
             case FENCE -> runRecoveryTask(() -> fenceReplica(order.getFence()), addSessionId(callback));
-            case FINALIZE -> runRecoveryTask(() -> finalizeReplica(order.getFinalize()), callback);
+            case FINALIZE -> startFinalization(order.getFinalize(), callback);
             case COPY_PREFIX -> runRecoveryTask(() -> copyPrefix(order.getCopyPrefix()), callback);
             case QUERY_LENGTH ->
                 runTask(queryWorkers, () -> queryLength(order.getQueryLength()), addSessionId(callback));
@@ -117,6 +121,7 @@ public final class OrderExecutor {
     RunningOrders listRunningOrders() {
         return RunningOrders.newBuilder()
                 .addAllCopiedBlockIds(copies.getIncomingBlockIds())
+                .addAllCopiedBlockIds(finalizationCounts.keySet())
                 .addAllDeletedBlockIds(deletionCounts.keySet())
                 .build();
     }
@@ -134,6 +139,8 @@ public final class OrderExecutor {
             callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the replica is being deleted"));
         } else if (copies.isReceiving(order.getReplica().getBlockId())) {
             callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the replica is being copied"));
+        } else if (finalizationCounts.containsKey(order.getReplica().getBlockId())) {
+            callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the replica is being finalized"));
         } else if (order.getVerifyChecksums()) {
             verifier.verifyReplica(
                     order.getReplica(),
@@ -149,23 +156,38 @@ public final class OrderExecutor {
         return DONE;
     }
 
-    private void startDeletion(List<ReplicaVersion> replicas, Consumer<OrderResult> callback) {
-        replicas.forEach(replica -> deletionCounts.addTo(replica.getBlockId(), 1));
-        runTask(cleanupWorkers, () -> deleteReplicas(replicas), result -> {
+    private void startDeletion(DeleteOrder order, Consumer<OrderResult> callback) {
+        runTask(
+                cleanupWorkers,
+                () -> deleteReplicas(order),
+                countUntilResult(deletionCounts, order.getReplicasList(), callback));
+    }
+
+    private void startFinalization(FinalizeOrder order, Consumer<OrderResult> callback) {
+        runRecoveryTask(
+                () -> finalizeReplica(order),
+                countUntilResult(finalizationCounts, List.of(order.getReplica()), callback));
+    }
+
+    /** Adds the blocks of {@code replicas} to {@code counts}, and returns a callback that removes them again. */
+    private static Consumer<OrderResult> countUntilResult(
+            Long2IntOpenHashMap counts, List<ReplicaVersion> replicas, Consumer<OrderResult> callback) {
+        replicas.forEach(replica -> counts.addTo(replica.getBlockId(), 1));
+        return result -> {
             for (ReplicaVersion replica : replicas) {
-                if (deletionCounts.addTo(replica.getBlockId(), -1) == 1) {
-                    deletionCounts.remove(replica.getBlockId());
+                if (counts.addTo(replica.getBlockId(), -1) == 1) {
+                    counts.remove(replica.getBlockId());
                 }
             }
             callback.accept(result);
-        });
+        };
     }
 
     /** Tries every replica. The outcome is that of the last failure, if there is one. */
-    private OrderResult deleteReplicas(List<ReplicaVersion> replicas) {
+    private OrderResult deleteReplicas(DeleteOrder order) {
         OrderResult result = DONE;
         int deletedCount = 0;
-        for (ReplicaVersion replica : replicas) {
+        for (ReplicaVersion replica : order.getReplicasList()) {
             if (StallScope.isInnermostStalled()) {
                 // The order has been answered, so the remaining replicas may have been confirmed as survivors.
                 return VOLUME_TIMED_OUT;
@@ -177,7 +199,11 @@ public final class OrderExecutor {
                         stamp = reader.getReplica().generationStamp();
                     }
                 }
-                store.deleteReplica(replica.getBlockId(), stamp);
+                if (order.getDurable()) {
+                    store.deleteReplicaDurably(replica.getBlockId(), stamp);
+                } else {
+                    store.deleteReplica(replica.getBlockId(), stamp);
+                }
                 deletedCount++;
             } catch (IOException e) {
                 result = describeFailure(e);

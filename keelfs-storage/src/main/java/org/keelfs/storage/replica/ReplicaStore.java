@@ -119,6 +119,11 @@ public interface ReplicaStore extends ReplicaInventory {
      */
     void deleteReplica(long blockId, long generationStamp) throws IOException;
 
+    /** Like {@link #deleteReplica}, but a store with disks syncs the move before it changes the inventory. */
+    default void deleteReplicaDurably(long blockId, long generationStamp) throws IOException {
+        deleteReplica(blockId, generationStamp);
+    }
+
     /** Returns the blocks for which the start-up scan found files other than the listed replica. Never blocks. */
     List<Long> getDuplicatedBlockIds();
 

@@ -13,6 +13,7 @@ import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.RecheckResult;
 import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaState;
 
 /**
  * Decides which replicas clients may read. A node cannot know what changed while it was away, so a volume is closed
@@ -33,7 +34,8 @@ public final class ReadGate {
 
     public synchronized boolean isReadable(Replica replica) {
         if (!validatedVolumes.get(replica.volumeIndex())) {
-            return false;
+            return replica.state() == ReplicaState.FINALIZED
+                    && isExempt(replica.volumeIndex(), replica.blockId(), replica.generationStamp());
         }
         if (rejectedStampsByBlockId.getOrDefault(replica.blockId(), -1) != replica.generationStamp()) {
             return true;
@@ -104,10 +106,9 @@ public final class ReadGate {
         if (validatedVolumes.get(volumeIndex)) {
             return;
         }
-        Long2LongMap finalizedStamps = finalizedStampsByVolume.getOrDefault(volumeIndex, Long2LongMaps.EMPTY_MAP);
         for (int index = 0; index < verdict.getRejectedBlockIdsCount(); index++) {
             long blockId = verdict.getRejectedBlockIds(index);
-            if (finalizedStamps.getOrDefault(blockId, -1) != verdict.getRejectedStamps(index)) {
+            if (!isExempt(volumeIndex, blockId, verdict.getRejectedStamps(index))) {
                 rejectedStampsByBlockId.put(blockId, verdict.getRejectedStamps(index));
             }
         }
@@ -118,7 +119,7 @@ public final class ReadGate {
 
     /**
      * Exempts {@code replica} from its volume's verdict, for which the server may still see it as open. It was written during this
-     * process, like one that is finalized after the verdict.
+     * process, like one that is finalized after the verdict. So it is served without waiting for the verdict.
      */
     synchronized void recordFinalization(Replica replica) {
         if (!validatedVolumes.get(replica.volumeIndex())) {
@@ -126,6 +127,11 @@ public final class ReadGate {
                     .computeIfAbsent(replica.volumeIndex(), _ -> new Long2LongOpenHashMap())
                     .put(replica.blockId(), replica.generationStamp());
         }
+    }
+
+    private boolean isExempt(int volumeIndex, long blockId, long stamp) {
+        Long2LongMap finalizedStamps = finalizedStampsByVolume.getOrDefault(volumeIndex, Long2LongMaps.EMPTY_MAP);
+        return finalizedStamps.getOrDefault(blockId, -1) == stamp;
     }
 
     /** Drops the verdict on a replica that has been deleted or replaced. */

@@ -1,5 +1,6 @@
 package org.keelfs.storage.report;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,6 +33,11 @@ import org.keelfs.storage.replica.VolumeStatus;
  * incremental report waits behind at most one window of chunks.
  */
 final class ReportStream {
+    /**
+     * A barrier reaches all nodes at once, when the new active server has its clients' backlog to serve. Only repair waits
+     * for the answers, so the heartbeats that they need are spread over this time (journal/2620).
+     */
+    private static final Duration MAX_BARRIER_HEARTBEAT_DELAY = Duration.ofMillis(400);
 
     /**
      * A message that describes a volume as of one change. It is sent directly after that change, so the server never sees
@@ -326,9 +332,16 @@ final class ReportStream {
             barrierPending = true;
             answerBarrier();
             if (barrierPending) {
-                // The reply carries the new epoch.
-                context.heartbeatTrigger().run();
+                Duration delay = Duration.ofNanos(changeLog.getSessionId() % MAX_BARRIER_HEARTBEAT_DELAY.toNanos());
+                context.loop().schedule(delay, this::requestBarrierEpoch);
             }
+        }
+    }
+
+    /** Sends a heartbeat, whose reply carries the barrier's epoch, unless a periodic one has fetched it meanwhile. */
+    private void requestBarrierEpoch() {
+        if (barrierPending) {
+            context.heartbeatTrigger().run();
         }
     }
 

@@ -401,12 +401,21 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public void deleteReplica(long blockId, long generationStamp) throws IOException {
+        deleteReplica(blockId, generationStamp, /* isDurable= */ false);
+    }
+
+    @Override
+    public void deleteReplicaDurably(long blockId, long generationStamp) throws IOException {
+        deleteReplica(blockId, generationStamp, /* isDurable= */ true);
+    }
+
+    private void deleteReplica(long blockId, long generationStamp, boolean isDurable) throws IOException {
         try (var _ = catalog.lockBlock(blockId)) {
             Replica replica = catalog.getReplica(blockId);
             if (replica.generationStamp() != generationStamp) {
                 throw new ReplicaException(Reason.MISMATCH, replica + " does not have the stamp " + generationStamp);
             }
-            catalog.deleteReplica(replica);
+            catalog.deleteReplica(replica, isDurable);
         }
     }
 

@@ -131,6 +131,7 @@ final class DiskReplicaWriter implements ReplicaWriter {
         }
         if (existing != null && existing.volumeIndex() != volume.getIndex()) {
             catalog.trashFile(existing);
+            catalog.getVolume(existing).syncRename(blockId);
             catalog.unlistReplica(existing);
         } else if (existing != null && !catalog.getName(existing).equals(replica.getName())) {
             catalog.trashFile(existing);

@@ -73,6 +73,7 @@ final class DuplicateFiles {
             }
             throw e;
         }
+        volume.syncRename(name.blockId());
         LOG.info("Moved the duplicate {} on volume {} to the trash", name, volume.getIndex());
     }
 }

@@ -20,6 +20,9 @@ final class OpenReplica {
     /** A writer that syncs more often gets no padding, which each sync would write to the disk. */
     private static final int MIN_UNSYNCED_BYTES_FOR_PADDING = 1 << 20;
 
+    /** The CRC that appended zeros do not change, such as that of four bytes of 0xff. */
+    private static final int ZERO_INVARIANT_CHECKSUM = 0xffff_ffff;
+
     private final Volume volume;
     private final AtomicLong visibleLength = new AtomicLong();
     private volatile ReplicaName name;
@@ -122,13 +125,21 @@ final class OpenReplica {
                     .flip());
         }
         int lastChecksum = newChecksums.getInt(newChecksums.limit() - ChecksumFormat.CHECKSUM_BYTES);
-        if (length - savedHeader.length() >= MIN_UNSYNCED_BYTES_FOR_PADDING) {
+        if (length - savedHeader.length() >= MIN_UNSYNCED_BYTES_FOR_PADDING
+                && tailChecksum != ZERO_INVARIANT_CHECKSUM) {
             padded |= file.padForAppend(length, newLength);
+        }
+        int newTailChecksum = newLength == format.getChunkStart(newLength) ? 0 : lastChecksum;
+        if (padded && newTailChecksum == ZERO_INVARIANT_CHECKSUM && name.kind() != Kind.COPY) {
+            // Only the file's size can tell a recovery where this tail ends, so the padding must be durably gone first.
+            file.removePadding(length);
+            padded = false;
+            saveOpen(diskFile, savedHeader.generationStamp());
         }
         file.writeData(length, newData);
         file.writeChecksums(length, newChecksums);
         file.startWriteback(length, newLength);
-        tailChecksum = newLength == format.getChunkStart(newLength) ? 0 : lastChecksum;
+        tailChecksum = newTailChecksum;
         length = newLength;
     }
 

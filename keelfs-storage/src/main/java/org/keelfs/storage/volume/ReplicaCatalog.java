@@ -347,10 +347,13 @@ final class ReplicaCatalog {
     }
 
     /** Moves a listed replica and its duplicates to the trash. */
-    void deleteReplica(Replica replica) throws IOException {
+    void deleteReplica(Replica replica, boolean isDurable) throws IOException {
         OpenReplica open = openReplicas.get(replica.blockId());
         trashDuplicates(replica);
         Path trashFile = trashFile(replica);
+        if (isDurable) {
+            getVolume(replica).syncRename(replica.blockId());
+        }
         unlistReplica(replica);
         if (trashFile != null && replica.state() != ReplicaState.CORRUPT && (open == null || !open.isRestarted())) {
             recentDeletions.addDeletion(new RecentDeletions.Deletion(replica, open, trashFile));

@@ -74,6 +74,7 @@ final class ReplicaReinstater {
         DiskReplicaReader.verifyUnlisted(catalog, replica, file, offset);
         file.sync();
         volume.renameFile(suspect.name(), replica.getName());
+        volume.syncRename(expected.blockId());
         LOG.warn("{} has passed verification and is reinstated", catalog.publishReplica(replica));
     }
 

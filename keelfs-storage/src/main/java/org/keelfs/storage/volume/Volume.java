@@ -16,12 +16,16 @@ import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.VolumeState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of one volume, from one scan until it is retired. A volume that returns gets a new instance, so no earlier
  * reader or writer can reach it. Thread-safe; methods block.
  */
 final class Volume {
+    private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
+
     /** Covers the directory, header and checksum pages that one operation can allocate. */
     private static final int OVERHEAD_BYTES = 64 << 10;
 
@@ -165,6 +169,22 @@ final class Volume {
 
     void syncBlockDirectory(long blockId) throws IOException {
         disk.syncDirectory(layout.getBlockDirectory(blockId));
+    }
+
+    /**
+     * Syncs a rename that the inventory is about to follow. The rename has happened either way, so this fails only if the volume
+     * leaves service, after which its next scan syncs the directory.
+     */
+    void syncRename(long blockId) throws IOException {
+        try {
+            syncBlockDirectory(blockId);
+        } catch (IOException e) {
+            examineAfterError(e);
+            if (!isServing()) {
+                throw e;
+            }
+            LOG.warn("Cannot sync the directory of block {} on volume {}: {}", blockId, index, e.toString());
+        }
     }
 
     /** Runs {@code operation}, and examines the volume if it fails with a disk error. */

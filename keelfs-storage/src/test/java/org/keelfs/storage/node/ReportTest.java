@@ -149,6 +149,40 @@ class ReportTest {
                 .isTrue();
     }
 
+    /** Each process of the node stands for another node. */
+    @Test
+    void spreadsTheHeartbeatsOfABarrier() throws IOException {
+        List<Duration> delays = new ArrayList<>();
+        for (int epoch = 1; epoch <= 10; epoch++) {
+            sendWelcome(ReportWelcome.newBuilder().setChunkWindow(0));
+            receiveMessage(MessageCase.FULL_REPORT_BEGIN);
+            simulation.runFor(Duration.ofSeconds(2));
+            heartbeats.clear();
+            simulation.runUntil(() -> !heartbeats.isEmpty());
+            heartbeatReply = HeartbeatReply.newBuilder()
+                    .setActive(true)
+                    .setFeatureVersion(FeatureVersion.NEWEST)
+                    .setNamespaceId(7)
+                    .setPosition(LogPosition.newBuilder().setEpoch(epoch))
+                    .build();
+            long startNanos = simulation.nowNanos();
+
+            reportConnection.send(ServerReportMessage.newBuilder()
+                    .setAcknowledgement(ReportAcknowledgement.newBuilder().setBarrierEpoch(epoch))
+                    .build());
+
+            assertThat(receiveMessage(MessageCase.BARRIER_EPOCH).getBarrierEpoch())
+                    .isEqualTo(epoch);
+            delays.add(Duration.ofNanos(simulation.nowNanos() - startNanos));
+            storage.restartAfterPowerLoss();
+        }
+
+        assertThat(delays)
+                .allMatch(delay -> delay.toMillis() < 450)
+                .anyMatch(delay -> delay.toMillis() < 200)
+                .anyMatch(delay -> delay.toMillis() > 200);
+    }
+
     @Test
     void reportsTheHighestPositionAfterPowerLoss() throws IOException {
         LogPosition position = LogPosition.newBuilder()

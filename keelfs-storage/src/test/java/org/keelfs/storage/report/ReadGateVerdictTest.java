@@ -14,7 +14,10 @@ class ReadGateVerdictTest {
         Replica written = new Replica(1, 84, 10, ReplicaState.FINALIZED, 0);
         Replica stale = new Replica(2, 84, 10, ReplicaState.FINALIZED, 0);
         gate.recordFinalization(written);
-        assertThat(gate.isReadable(written)).isFalse();
+        assertThat(gate.isReadable(written)).isTrue();
+        assertThat(gate.isReadable(stale)).isFalse();
+        assertThat(gate.isReadable(new Replica(1, 83, 10, ReplicaState.FINALIZED, 0)))
+                .isFalse();
 
         gate.applyVerdict(
                 0,

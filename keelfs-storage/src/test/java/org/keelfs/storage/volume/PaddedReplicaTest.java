@@ -78,6 +78,31 @@ final class PaddedReplicaTest {
         assertThat(Arrays.mismatch(fixture.readBlock(BLOCK_ID), contents)).isEqualTo(-1);
     }
 
+    /** A chunk that starts with four bytes of 0xff has the same CRC with any number of zeros after them. */
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void paddingNeverExtendsTailWhoseChecksumIgnoresZeros(long seed) throws IOException {
+        int chunkStart = (int) FORMAT.getChunkStart(PADDED_LENGTH + 1000);
+        int length = chunkStart + 6;
+        Arrays.fill(contents, chunkStart, chunkStart + 4, (byte) 0xff);
+        Arrays.fill(contents, chunkStart + 4, length, (byte) 0);
+        ReplicaWriter writer = writePaddedReplica(seed);
+        writer.sync();
+        int minLength = PADDED_LENGTH;
+        fixture.node.losePowerAfterDiskOperations((int) seed % 12);
+        try {
+            writeUpTo(writer, length);
+            writer.sync();
+            minLength = length;
+            fixture.node.losePower();
+        } catch (ProcessEndedError e) {
+            assertThat(fixture.node.isRunning()).isFalse();
+        }
+        fixture.restartStore();
+
+        assertThat(fixture.readBlock(BLOCK_ID).length).isBetween(minLength, length);
+    }
+
     private ReplicaWriter writePaddedReplica(long seed) throws IOException {
         fixture = new StoreFixture(seed, 1);
         ReplicaWriter writer = fixture.store.createReplica(BLOCK_ID, 1, FORMAT);

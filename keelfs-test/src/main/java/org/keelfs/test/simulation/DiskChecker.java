@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Violations.check;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -32,7 +33,9 @@ import org.keelfs.metadata.namespace.proto.UpdatePipelineEdit;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.MetadataState;
+import org.keelfs.metadata.server.ServerInstance;
 import org.keelfs.sim.SimulatedNode;
 
 /**
@@ -57,9 +60,11 @@ final class DiskChecker {
         long deletedStamp;
 
         boolean copyOrdered;
-        boolean copyJournaled;
 
-        /** Whether the node may have a replica that no record explains: from its trash, or from an order that the server gave up on. */
+        /** Whether a record has named the node as the target of a copy or a recovery, and its replica is not current yet. */
+        boolean replicaDue;
+
+        /** Whether the node may have a replica that no record explains: from its trash, an old disk, or an order from before its loss. */
         boolean outsideBound;
 
         /** Whether a truncation was journaled without this node, whose result the server therefore never had. */
@@ -73,6 +78,9 @@ final class DiskChecker {
     private final Set<Key> changedKeys = new LinkedHashSet<>();
     private final Set<Key> syncedKeys = new HashSet<>();
     private final int[] powerLossCounts;
+
+    /** Examined after the step, because a task cannot read the state of another event loop. */
+    private final List<BlockFacts> blocksWithNewPrefixHolder = new ArrayList<>();
 
     DiskChecker(SimulatedCluster cluster, ReferenceState reference, LongSupplier committedEpoch) {
         this.committedEpoch = committedEpoch;
@@ -107,6 +115,12 @@ final class DiskChecker {
     /** Records that an injected fault is taking the node's replica out of its trash. */
     void noteTrashRestore(SimulatedNode node, long blockId) {
         getHolding(new Key(node, blockId)).outsideBound = true;
+    }
+
+    /** Records that an injected fault has given the node an old disk, with replicas that it has deleted since. */
+    void noteOldDisk(SimulatedNode node) {
+        holdings.forEach((key, holding) -> holding.outsideBound |= key.node() == node);
+        rescanDisk(node);
     }
 
     /** Reads all of a disk again after this step, because it changed without the node's doing. */
@@ -209,6 +223,14 @@ final class DiskChecker {
         }
     }
 
+    /** Runs before a committed record is applied, which can release the inode of a file that only a snapshot retains. */
+    void observeRecovery(FinishRecoveryEdit recovery) {
+        for (int nodeIndex : recovery.getMembersList()) {
+            noteDueReplica(
+                    nodeIndex, reference.state.namespace().getFileBlocks().getLastBlock(recovery.getInode()));
+        }
+    }
+
     /** Runs after each committed record. */
     void observeRecord(EditRecord record) {
         if (record.getNamespace().hasBeginRecovery()) {
@@ -216,28 +238,15 @@ final class DiskChecker {
             reference.getFacts(reference.state.namespace().getFileBlocks().getLastBlock(inode)).neededRepair = true;
         }
         for (CopyTargets.Target target : record.getRoster().getCopyTargets().getOrderedList()) {
-            Holding holding = getHolding(target.getNodeIndex(), target.getBlockId());
-            holding.outsideBound = false;
-            holding.copyJournaled = true;
-        }
-        if (record.getNamespace().hasFinishRecovery()) {
-            FinishRecoveryEdit recovery = record.getNamespace().getFinishRecovery();
-            long blockId = reference.state.namespace().getFileBlocks().getLastBlock(recovery.getInode());
-            for (int nodeIndex = 0;
-                    blockId != 0 && nodeIndex < reference.state.roster().getNodeCount();
-                    nodeIndex++) {
-                getHolding(nodeIndex, blockId).outsideBound =
-                        !recovery.getMembersList().contains(nodeIndex);
-            }
+            noteDueReplica(target.getNodeIndex(), target.getBlockId());
         }
         for (int volumeIndex : record.getRoster().getLost().getVolumeIndexesList()) {
-            noteUnfinishedCopies(reference.state.roster().getNodeIndexOfVolume(volumeIndex));
+            noteUnfinishedOrders(reference.state.roster().getNodeIndexOfVolume(volumeIndex));
         }
         if (record.hasNamespace()) {
-            // A seal can make a left-out member's replica current.
             reference.getLiveBlocks().stream()
                     .filter(facts -> facts.sealed && findCurrentHolders(facts).size() > facts.holderCount)
-                    .forEach(facts -> facts.hadUnjournaledReplica = true);
+                    .forEach(blocksWithNewPrefixHolder::add);
         }
         TruncateEdit truncation = record.getNamespace().getTruncate();
         if (truncation.getReservedBlockId() != 0) {
@@ -288,6 +297,11 @@ final class DiskChecker {
     }
 
     void checkStep() {
+        for (BlockFacts facts : blocksWithNewPrefixHolder) {
+            facts.hadUnjournaledReplica |=
+                    reference.state.blocks().exists(facts.blockId) && hasUnknownPrefixHolder(facts);
+        }
+        blocksWithNewPrefixHolder.clear();
         for (int index = 0; index < powerLossCounts.length; index++) {
             SimulatedNode node = cluster.storageMachines.get(index);
             if (powerLossCounts[index] != node.getPowerLossCount()) {
@@ -306,14 +320,6 @@ final class DiskChecker {
 
     private void notePowerLoss(SimulatedNode node) {
         rescanDisk(node);
-        // Neither a deletion nor a reinstatement is synced.
-        holdings.forEach((key, holding) -> holding.outsideBound |= key.node() == node
-                && ((holding.replicas.isEmpty() && holding.deletedStamp != 0)
-                        || (!holding.replicas.isEmpty()
-                                && reference
-                                        .getFacts(key.blockId())
-                                        .nodesWithReadError
-                                        .contains(node))));
         changedKeys.stream()
                 .filter(key -> key.node() == node)
                 .forEach(
@@ -437,26 +443,60 @@ final class DiskChecker {
         facts.neededRepair |= isShort;
     }
 
-    /** A copy can still finish on a node that is declared lost, also after that node has reported again. */
-    private void noteUnfinishedCopies(int nodeIndex) {
+    /**
+     * Returns whether a seal has made a replica current that its node's report does not show: an open one, whose length is not reported,
+     * or one whose incremental report is still on its way to the active server.
+     */
+    private boolean hasUnknownPrefixHolder(BlockFacts facts) {
+        MetadataServer server = cluster.findServer(cluster.guessActiveServer());
+        if (server == null || !server.getInstance().isActive()) {
+            return true;
+        }
+        ServerInstance instance = server.getInstance();
+        IntList reportedNodes = IntList.of(instance.getState().locations().getCurrentNodes(facts.blockId));
+        for (SimulatedNode holder : findCurrentHolders(facts)) {
+            int nodeIndex = requireNonNull(reference.state.roster().findNode(holder.getName()))
+                    .index();
+            boolean isAwaited = instance.getStandingServices().getAccounting().isPossibleHolder(nodeIndex);
+            boolean isOpen = getReplicas(holder, facts.blockId).stream().noneMatch(DiskChecker::isFinalizationComplete);
+            if (!reportedNodes.contains(nodeIndex) && (isOpen || !isAwaited)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void noteDueReplica(int nodeIndex, long blockId) {
+        Holding holding = getHolding(nodeIndex, blockId);
+        holding.replicaDue = true;
+        holding.outsideBound = reference.state.roster().isLost(nodeIndex);
+    }
+
+    /** An order can still finish on a node that is declared lost, also after that node has reported again. */
+    private void noteUnfinishedOrders(int nodeIndex) {
         for (BlockFacts facts : reference.getLiveBlocks()) {
             Holding holding = getHolding(nodeIndex, facts.blockId);
-            holding.outsideBound |=
-                    holding.copyJournaled && holding.replicas.stream().noneMatch(DiskChecker::isFinalizationComplete);
+            holding.outsideBound |= holding.replicaDue;
         }
     }
 
-    /** The committed bound covers every current replica on a volume that is not lost. */
+    /** The committed bound covers every current replica on a volume that is neither lost nor failed. */
     private void checkReplicaBound(BlockFacts facts, List<SimulatedNode> holders) {
         int bound = reference.state.blocks().getReplicaBound(facts.blockId);
         // A loss turns an unknown bound into a presumed one.
         facts.hadUnjournaledReplica |= bound == BlockTable.UNKNOWN_BOUND;
         facts.holderCount = holders.size();
-        facts.hadUnjournaledReplica |=
-                holders.stream().anyMatch(holder -> getHolding(new Key(holder, facts.blockId)).outsideBound);
-        if (hasBounds() && holders.size() > bound && !facts.damaged && !facts.hadUnjournaledReplica) {
+        for (SimulatedNode holder : holders) {
+            Holding holding = getHolding(new Key(holder, facts.blockId));
+            holding.replicaDue = false;
+            facts.hadUnjournaledReplica |= holding.outsideBound;
+        }
+        if (hasBounds()
+                && holders.size() > bound
+                && !facts.hadUnjournaledReplica
+                && !blocksWithNewPrefixHolder.contains(facts)) {
             List<SimulatedNode> boundedHolders = holders.stream()
-                    .filter(holder -> !isOnLostVolume(holder, facts))
+                    .filter(holder -> !isOnVolume(holder, facts, RosterVolume::isOutsideBounds))
                     .toList();
             check(
                     boundedHolders.size() <= bound,
@@ -471,13 +511,13 @@ final class DiskChecker {
         return reference.state.features().getVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS);
     }
 
-    private boolean isOnLostVolume(SimulatedNode holder, BlockFacts facts) {
+    private boolean isOnVolume(SimulatedNode holder, BlockFacts facts, Predicate<RosterVolume> condition) {
         Roster roster = reference.state.roster();
         RosterNode node = roster.findNode(holder.getName());
         return node != null
                 && getReplicas(holder, facts.blockId).stream()
                         .map(replica -> roster.findVolume(node, cluster.getVolumeId(holder, replica.file())))
-                        .anyMatch(volume -> volume != null && volume.isLost());
+                        .anyMatch(volume -> volume != null && condition.test(volume));
     }
 
     private boolean isCounted(SimulatedNode holder, BlockFacts facts) {
@@ -489,7 +529,7 @@ final class DiskChecker {
                 && (node.serviceState() == ServiceState.IN_SERVICE || node.serviceState() == ServiceState.MAINTENANCE)
                 && (!holding.leftOutOfTruncation || holding.copyOrdered)
                 && holding.deletedStamp != reference.state.blocks().getStamp(facts.blockId)
-                && !isOnLostVolume(holder, facts);
+                && !isOnVolume(holder, facts, RosterVolume::isLost);
     }
 
     private boolean isShortOfTarget(BlockFacts facts, List<SimulatedNode> holders) {

@@ -29,6 +29,9 @@ final class FeedWorkload {
     private static final String OPEN_FILE = "open";
     private static final int MAX_WAIT_MILLIS = 100;
 
+    /** After this many pages, the reader skips its reads until the log has evicted its next event. */
+    private static final int PAGES_PER_STALL = 32;
+
     private final NamespaceState namespace;
     private final ReferenceState reference;
 
@@ -37,6 +40,7 @@ final class FeedWorkload {
 
     private @Nullable NavigableMap<String, String> mirror;
     private long position;
+    private int pageCount;
 
     FeedWorkload(ReferenceState reference) {
         this.reference = reference;
@@ -55,6 +59,11 @@ final class FeedWorkload {
         if (!reference.state.features().getVersion().isAtLeast(FeatureVersion.CHANGE_FEED)) {
             return Futures.DONE;
         }
+        if (mirror != null
+                && pageCount % PAGES_PER_STALL == 0
+                && namespace.getChangeFeed().getOldestTxid() <= position + 1) {
+            return Futures.DONE;
+        }
         ReadChangesRequest.Builder request = ReadChangesRequest.newBuilder().setPath("/");
         if (mirror != null) {
             request.setAfterTxid(position).setMaxWaitMillis(MAX_WAIT_MILLIS);
@@ -65,6 +74,7 @@ final class FeedWorkload {
     private void checkPage(ChangePage page) {
         ChangeFeed feed = namespace.getChangeFeed();
         check(page.getNewestTxid() <= feed.getNewestTxid(), "I1: a page has uncommitted events: %s", page);
+        pageCount++;
         NavigableMap<String, String> committedTree = treesByTxid.get(page.getLastTxid());
         if (mirror == null) {
             mirror = committedTree == null ? null : new TreeMap<>(committedTree);

@@ -93,7 +93,10 @@ final class ObjectWorkload {
         return fileWriter
                 .apply(client, path)
                 .thenCompose(_ -> client.call(new ClientRequest.GetFileInfo(path, false, false)))
-                .thenApply(status -> status.orElseThrow().fileId());
+                // A clock jump can expire the file. The checks of I1 find a create that the log has lost.
+                .thenCompose(status -> status.isPresent()
+                        ? CompletableFuture.completedFuture(status.get().fileId())
+                        : Futures.refuse("the staged file " + path + " has expired"));
     }
 
     /** Returns the part's file id. */

@@ -27,6 +27,11 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "addLengthEvent(edit.getFinishRecovery().getInode(), ChangeEvent.Type.CLOSE);",
                     "{}"),
             new PlantedBug(
+                    "The feed hides an eviction",
+                    "metadata.namespace.events.ChangeFeed",
+                    "Math.max(txid, getCompleteAfterTxid(watchId))",
+                    "getCompleteAfterTxid(watchId)"),
+            new PlantedBug(
                     "A minority of the journal commits",
                     "journal.client.QuorumWriter",
                     "values[values.length - links.getMajority()]",

@@ -366,6 +366,7 @@ public final class Scenario implements SeededScenario {
     private void applyRecord(EditRecord record) {
         LOG.debug("Committed {}", record);
         recoveries.checkRecord(record);
+        disks.observeRecovery(record.getNamespace().getFinishRecovery());
         reference.applyRecord(record);
         workload.getSharingWorkload().checkTrash();
         workload.getFeedWorkload().observeRecord();

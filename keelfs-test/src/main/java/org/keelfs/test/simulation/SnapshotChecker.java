@@ -6,6 +6,7 @@ import static org.keelfs.test.simulation.Violations.check;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ final class SnapshotChecker {
     private final BlockTable blocks;
     private final LongFunction<BlockFacts> factsByBlockId;
     private final Map<Integer, Copy> copiesById = new LinkedHashMap<>();
+    private final Set<String> createdNames = new HashSet<>();
 
     SnapshotChecker(MetadataState state, LongFunction<BlockFacts> factsByBlockId) {
         this.namespace = state.namespace();
@@ -66,6 +68,11 @@ final class SnapshotChecker {
     /** Returns the copies of the snapshots that the log has, oldest first. */
     List<Copy> getCopies() {
         return List.copyOf(copiesById.values());
+    }
+
+    /** Returns whether the log has taken a snapshot of that name, which it may have deleted since. */
+    boolean wasCreated(String name) {
+        return createdNames.contains(name);
     }
 
     /** Returns whether the promises no longer cover some block of {@code copy}. */
@@ -83,6 +90,7 @@ final class SnapshotChecker {
             Copy copy = new Copy(id, change.getName(), change.getRoot(), new TreeMap<>(), new HashMap<>());
             copyLiveTree(change.getRoot(), "", copy);
             copiesById.put(id, copy);
+            createdNames.add(copy.name());
         } else if (change.getKind() == DirectorySnapshotEdit.Kind.DELETE) {
             copiesById.remove(change.getSnapshotId());
         }

@@ -15,6 +15,7 @@ import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
 import org.keelfs.test.simulation.SnapshotChecker.Block;
 import org.keelfs.test.simulation.SnapshotChecker.Copy;
 
@@ -35,10 +36,27 @@ final class SnapshotWorkload {
         List<Copy> copies = checker.getCopies();
         if (copies.isEmpty() || (copies.size() < MAX_SNAPSHOT_COUNT && random.nextBoolean())) {
             return client.call(new ClientRequest.AllowSnapshots("/"))
-                    .thenCompose(_ -> client.call(new ClientRequest.CreateSnapshot("/", "s" + ++nameCount)));
+                    .thenCompose(_ -> createSnapshot(client, "s" + ++nameCount));
         }
         Copy copy = copies.get(random.nextInt(copies.size()));
         return random.nextInt(3) == 0 ? deleteSnapshot(client, copy) : readSnapshot(client, copy);
+    }
+
+    /** Also polls the new snapshot's path meanwhile, which must not exist before its record has committed. */
+    private CompletableFuture<?> createSnapshot(ClusterClient client, String name) {
+        CompletableFuture<?> creation = client.call(new ClientRequest.CreateSnapshot("/", name));
+        return pollSnapshot(client, name, creation).thenCompose(_ -> creation);
+    }
+
+    private CompletableFuture<Done> pollSnapshot(ClusterClient client, String name, CompletableFuture<?> creation) {
+        if (creation.isDone()) {
+            return DONE;
+        }
+        String path = SnapshotTrees.formatSnapshotPath("/", name);
+        return client.call(new ClientRequest.GetFileInfo(path, false, false)).thenCompose(status -> {
+            check(status.isEmpty() || checker.wasCreated(name), "I1: %s was read before its record committed", path);
+            return pollSnapshot(client, name, creation);
+        });
     }
 
     static CompletableFuture<?> deleteSnapshot(ClusterClient client, Copy copy) {

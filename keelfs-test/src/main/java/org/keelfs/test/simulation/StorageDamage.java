@@ -100,7 +100,7 @@ final class StorageDamage {
     void restoreOldDisk(SimulatedNode node) {
         powerOffAndDamage(node);
         node.getDisk().restore(requireNonNull(oldDisks.remove(node)));
-        disks.rescanDisk(node);
+        disks.noteOldDisk(node);
     }
 
     void replaceDisk(SimulatedNode node) {

@@ -22,8 +22,10 @@ public final class JazzerEntry {
 
     private JazzerEntry() {}
 
-    public static void fuzzerInitialize(String[] arguments) {
+    /** Runs an empty input, so that the instrumentation of the target's classes does not count towards an input's timeout. */
+    public static void fuzzerInitialize(String[] arguments) throws IOException {
         target = TARGETS.get(arguments[0]).get();
+        target.runInput(new byte[0]);
     }
 
     public static void fuzzerTestOneInput(byte[] input) throws IOException {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.inotify.MissingEventsException;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
 
@@ -26,6 +28,8 @@ public final class FixtureWriter {
     static final String LOGGED_SEALED_PATH = "/logged-sealed";
     static final String CHECKPOINTED_SHARED_PATH = "/checkpointed-shared";
     static final String LOGGED_SHARED_PATH = "/logged-shared";
+    static final String CHECKPOINTED_BUCKET = "checkpointed-bucket";
+    static final String LOGGED_BUCKET = "logged-bucket";
     static final String BACKUP_NAME = "backup";
 
     /** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
@@ -34,7 +38,7 @@ public final class FixtureWriter {
     private FixtureWriter() {}
 
     /** The one argument is the zip file to create. */
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, MissingEventsException {
         Path directory = Files.createTempDirectory("keelfs-fixture-");
         JournalCluster cluster = new JournalCluster(directory.resolve("cluster"));
         try (var nodes = cluster.nodes;
@@ -44,6 +48,9 @@ public final class FixtureWriter {
             cluster.runSuccessfully("admin", "discard-history", "--yes", "--reason", "fixture");
             new StoredContents(cluster.fileSystem, CHECKPOINTED_ROOT).write();
             new SharedDirectory(cluster.fileSystem, CHECKPOINTED_SHARED_PATH).write();
+            // The watch puts events into the checkpoints.
+            ((DistributedFileSystem) cluster.fileSystem).getInotifyEventStream().poll();
+            new SnapshottedBucket(cluster.fileSystem, CHECKPOINTED_BUCKET).write(cluster);
             cluster.runSuccessfully("admin", "balancer", "start");
             cluster.runSuccessfully("admin", "checkpoint");
             // The second checkpoint stores these few changes as a layer.
@@ -53,6 +60,7 @@ public final class FixtureWriter {
             restoreSealedFiles(cluster, LOGGED_SEALED_PATH, directory, 2 * FIRST_RESTORE_EPOCH);
             new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
             new SharedDirectory(cluster.fileSystem, LOGGED_SHARED_PATH).write();
+            new SnapshottedBucket(cluster.fileSystem, LOGGED_BUCKET).write(cluster);
             cluster.runSuccessfully("admin", "balancer", "stop");
             cluster.runSuccessfully(
                     "backup", "create", directory.resolve(BACKUP_NAME).toString());

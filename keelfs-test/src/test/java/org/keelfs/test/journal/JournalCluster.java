@@ -60,6 +60,10 @@ final class JournalCluster implements AutoCloseable {
 
     /** Runs {@code keelfs} on this cluster. */
     CommandResult runCommand(String... arguments) {
+        return runCommand(nodes, arguments);
+    }
+
+    static CommandResult runCommand(LocalCluster nodes, String... arguments) {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output);
         String[] commandLine = Stream.concat(

@@ -232,6 +232,29 @@ class ChangeFeedIT {
         assertThat(inotify.take()).isNotNull();
     }
 
+    @Test
+    void operatorStopsAWatchThatHasAReader() throws Exception {
+        fileSystem.mkdirs(new Path("/stopped"));
+        long position = getPosition("/stopped");
+        CompletableFuture<HttpResponse<String>> poll = sendRequest("/changes/stopped?timeout=300&from=" + position);
+        assertThat(runAdminCommand("watches", "list")).containsPattern("/stopped +dr.who");
+
+        // The inotify readers of the other tests have a watch of the root, which covers the path.
+        var _ = runAdminCommand("watches", "stop", "/");
+        assertThat(runAdminCommand("watches", "stop", "/stopped")).contains("The watch of /stopped is stopped");
+
+        assertThat(poll.join().statusCode()).isEqualTo(410);
+        assertThat(sendRequest("/changes/").join().statusCode()).isEqualTo(403);
+        assertThat(runAdminCommand("watches", "list")).doesNotContain("/stopped");
+    }
+
+    private static String runAdminCommand(String... arguments) {
+        return CommandResult.runSuccessfully(
+                        cluster,
+                        Stream.concat(Stream.of("admin"), Stream.of(arguments)).toArray(String[]::new))
+                .output();
+    }
+
     /** Returns the command's output and errors. */
     private static PipedReader startWatchCommand(String path) throws IOException {
         PipedReader reader = new PipedReader(1 << 20);

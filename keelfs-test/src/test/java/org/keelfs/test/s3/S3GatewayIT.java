@@ -353,6 +353,30 @@ class S3GatewayIT {
     }
 
     @Test
+    void refusesToDeleteAKeyWithAReservedName() throws IOException {
+        Path root = new Path("/data/reserved");
+        var _ = putObject("reserved/sample", new byte[1]);
+        ((DistributedFileSystem) fileSystem).allowSnapshot(root);
+        fileSystem.createSnapshot(root, "first");
+        List<String> reservedKeys =
+                List.of("reserved/.snapshot/first/sample", "reserved/.snapshot/first/", ".s3-uploads/");
+
+        DeleteObjectsResponse response = s3.deleteObjects(delete -> delete.bucket(BUCKET)
+                .delete(list -> list.objects(Stream.concat(reservedKeys.stream(), Stream.of("reserved/sample"))
+                        .map(key -> ObjectIdentifier.builder().key(key).build())
+                        .toList())));
+
+        assertThat(response.deleted()).extracting(deleted -> deleted.key()).containsExactly("reserved/sample");
+        assertThat(response.errors()).extracting(error -> error.key()).isEqualTo(reservedKeys);
+        assertThat(response.errors()).extracting(error -> error.code()).containsOnly("AccessDenied");
+        assertRefused(
+                "AccessDenied",
+                () -> s3.deleteObject(delete -> delete.bucket(BUCKET).key(reservedKeys.getFirst())));
+        assertThat(fileSystem.exists(new Path("/data/" + reservedKeys.getFirst())))
+                .isTrue();
+    }
+
+    @Test
     void publishesNothingFromADamagedBody() throws IOException {
         byte[] oldData = createData(10);
         var _ = putObject("damaged", oldData);

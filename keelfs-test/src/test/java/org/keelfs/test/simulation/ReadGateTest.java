@@ -68,6 +68,23 @@ class ReadGateTest {
                 .isTrue();
     }
 
+    /** A node gets new replicas before the verdicts on its volumes, which wait for a scan of the block table. */
+    @Test
+    void servesOnlyNewReplicasBeforeTheVerdict() throws IOException {
+        // An empty volume needs no verdict.
+        long oldBlockId = cluster.writeFile("/first", 1, 0);
+        cluster.writeFile("/second", 1, 0);
+        node.crash();
+        cluster.awaitActiveServer().stallWorkerPool("report-scan", Duration.ofSeconds(20));
+        cluster.nodes.startNode(node);
+        cluster.runSeconds(3);
+
+        long newBlockId = cluster.writeFile("/file", 1, 0);
+
+        assertThat(becomesReadable(oldBlockId)).isFalse();
+        assertThat(becomesReadable(newBlockId)).isTrue();
+    }
+
     /** Retries for as long as the data path does. */
     private boolean becomesReadable(long blockId) {
         SimulatedCluster.StorageProcess process = cluster.nodes.findStorageProcess(node);

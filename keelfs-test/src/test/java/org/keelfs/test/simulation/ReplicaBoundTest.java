@@ -1,8 +1,10 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -14,14 +16,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.api.AppendResult;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
 
 /** Beside unreported nodes, repair makes exactly the copies that the disks lack (P3, P5). */
 class ReplicaBoundTest {
     private static final int NODE_COUNT = 9;
+    private static final String GO_CLIENT = "go-hdfs-1";
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("bound.seeds", 12));
@@ -91,7 +100,7 @@ class ReplicaBoundTest {
         cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
         cluster.runSeconds(10);
 
-        cluster.assertReplicas(blockId, 3, ScriptedCluster.BLOCK_LENGTH);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
     }
 
     @Test
@@ -126,6 +135,231 @@ class ReplicaBoundTest {
         cluster.runSeconds(20);
 
         cluster.assertOrderCounts(1, 0);
+    }
+
+    /** The standby gets the reports of the copies after the records of their trims, and never the reports of those trims. */
+    @Test
+    void successorCopiesNothingForATrimmedReplicaThatWasReportedLate() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        SimulatedNode target = cluster.getStorageNode(3);
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 2, 0, 1));
+        }
+        SimulatedNode standby = restartStandbyWithout(cluster, cluster.getStorageNode(1));
+        // Node 3 shares a rack with node 0, so each trim removes one of the two.
+        List<SimulatedNode> otherNodes = new ArrayList<>(cluster.nodes.storageMachines.subList(4, NODE_COUNT));
+        otherNodes.add(cluster.getStorageNode(2));
+        otherNodes.forEach(node -> cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, node));
+        cluster.simulation.getNetwork().block(target, standby);
+        for (int replication : List.of(3, 2)) {
+            for (int index = 0; index < blockIds.size(); index++) {
+                cluster.call(new ClientRequest.SetReplication("/file-" + index, replication));
+            }
+            cluster.runSeconds(1);
+        }
+        blockIds.removeIf(blockId -> cluster.findHolders(blockId).contains(target));
+        List<Long> copiedBlockIds = new ArrayList<>();
+        cluster.simulation.getNetwork().setMessageObserver((source, _, message) -> {
+            if (message instanceof Order order && order.hasCopy()) {
+                copiedBlockIds.add(order.getCopy().getReplica().getBlockId());
+            } else if (source == target
+                    && message instanceof NodeReportMessage report
+                    && report.getChanges().getChangesList().stream()
+                            .anyMatch(change -> blockIds.contains(change.getBlockId()))) {
+                cluster.simulation.getNetwork().block(target, standby);
+            }
+        });
+        cluster.simulation.getNetwork().unblock(target, standby);
+        cluster.runSeconds(1);
+        ReplicaLocations locations =
+                cluster.nodes.findServer(standby).getInstance().getState().locations();
+        assertThat(blockIds).anyMatch(blockId -> locations.getCurrentNodes(blockId).length == 2);
+        otherNodes.forEach(node -> cluster.applyNodeAction(NodeActionRequest.Action.END_MAINTENANCE, node));
+
+        cluster.awaitActiveServer().crash();
+        cluster.runSeconds(15);
+        cluster.killAndDeclareLost(target);
+        cluster.runSeconds(10);
+
+        assertThat(copiedBlockIds).doesNotContainAnyElementsOf(blockIds);
+    }
+
+    /** The active server never had the node's report, so neither the loss nor the return changes the bound. */
+    @Test
+    void successorCopiesNothingForANodeThatReturnedOnlyToItsPredecessor() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        SimulatedNode holder = cluster.getStorageNode(0);
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
+        cluster.getStorageNode(8).crash();
+        SimulatedNode successor = cluster.awaitActiveServer();
+        restartStandbyWithout(cluster, holder);
+        cluster.failOver();
+        cluster.runSeconds(5);
+        cluster.killAndDeclareLost(holder);
+        cluster.runSeconds(1);
+        cluster.simulation.getNetwork().heal();
+        cluster.simulation.getNetwork().partition(List.of(holder), List.of(successor));
+        cluster.nodes.startNode(cluster.getStorageNode(8));
+        cluster.nodes.startNode(holder);
+        cluster.runSeconds(5);
+
+        cluster.failOver();
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    /** The standby applies the node's loss after the report of a replica that the node has stored since its return. */
+    @Test
+    void successorCopiesNothingForAPurgeThatOutlastsTheNodesReturn() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        SimulatedNode holder = cluster.getStorageNode(0);
+        SimulatedNode standby = getStandby(cluster);
+        cluster.simulation.getNetwork().partition(List.of(standby), cluster.nodes.journalMachines);
+        cluster.killAndDeclareLost(holder);
+        cluster.nodes.startNode(holder);
+        cluster.runSeconds(5);
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.runSeconds(1);
+        standby.stallWorkerPool("report-scan", Duration.ofSeconds(8));
+        holder.crash();
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(3);
+
+        cluster.awaitActiveServer().crash();
+        cluster.runSeconds(20);
+
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void powerLossRestoresNoTrimmedReplica() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 3));
+            cluster.call(new ClientRequest.SetReplication("/file-" + index, 2));
+        }
+        cluster.runSeconds(5);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+
+        cluster.nodes.storageMachines.forEach(SimulatedNode::losePower);
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(5);
+
+        assertThat(blockIds).allMatch(blockId -> cluster.findHolders(blockId).size() == 2);
+    }
+
+    @Test
+    void copiesNothingForARecoveredReplicaWhoseResultWasLost() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        SimulatedNode slowMember = cluster.getStorageNode(0);
+        ScriptedCluster.OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        for (SimulatedNode member : file.members()) {
+            cluster.writeReplica(member, file.block(), BLOCK_LENGTH).sync();
+        }
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.simulation.runUntil(() -> cluster.orders.stream()
+                .anyMatch(received ->
+                        received.node() == slowMember && received.order().hasFinalize()));
+
+        slowMember.stallWorkerPool("recovery", Duration.ofSeconds(8));
+        cluster.simulation.getNetwork().resetConnections(slowMember);
+        cluster.runSeconds(20);
+
+        cluster.assertOrderCounts(0, 0);
+        cluster.assertReplicas(file.block().blockId(), 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void repeatsNoCopyWhoseVolumeTimedOutAfterItsRename() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.simulation.runUntil(() -> !cluster.orders.isEmpty());
+        SimulatedDisk disk = cluster.orders.getFirst().node().getDisk();
+
+        disk.setChangeListener(path -> {
+            if (path.toString().endsWith(".finalized")) {
+                SimulatedCluster.VOLUMES.stream()
+                        .filter(path::startsWith)
+                        .forEach(volume -> disk.hangOperations(volume, 1));
+            }
+        });
+        cluster.runSeconds(10);
+        disk.setChangeListener(_ -> {});
+        disk.clearFaults();
+        cluster.runSeconds(60);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    /** An append without a new stamp leaves node 2 a shorter replica, which the truncate makes current again. */
+    @Test
+    void copiesNothingForAnUnreportedReplicaThatATruncateHasMadeCurrent() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(2));
+        cluster.getStorageNode(2).crash();
+        restartServers(cluster);
+        AppendResult append = cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        long stamp = append.lastBlock().block().generation();
+        for (SimulatedNode member : cluster.findHolders(blockId)) {
+            try (ReplicaWriter writer =
+                    cluster.getStore(member).resumeReplica(blockId, stamp, stamp, BLOCK_LENGTH, BLOCK_LENGTH)) {
+                ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
+                writer.finalizeReplica();
+            }
+        }
+        cluster.call(new ClientRequest.Complete(
+                "/file", append.status().fileId(), GO_CLIENT, new BlockVersion(blockId, stamp, 2 * BLOCK_LENGTH)));
+        cluster.runSeconds(5);
+        cluster.assertOrderCounts(1, 0);
+
+        cluster.call(new ClientRequest.Truncate("/file", BLOCK_LENGTH, "other"));
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    /** The truncate puts every node among the block's removed nodes, so the silent holder is unconfirmed for the successor. */
+    @Test
+    void successorRepairsALossBesideAnUnconfirmedHolder() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.call(new ClientRequest.Truncate("/file", BLOCK_LENGTH - 1, "other"));
+        cluster.runSeconds(5);
+        cluster.getStorageNode(2).crash();
+        cluster.getStorageNode(5).crash();
+        cluster.failOver();
+        cluster.runSeconds(12);
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(1, 0);
+
+        cluster.nodes.startNode(cluster.getStorageNode(2));
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    private static SimulatedNode getStandby(ScriptedCluster cluster) {
+        List<SimulatedNode> servers = cluster.nodes.serverMachines;
+        return servers.get(1 - servers.indexOf(cluster.awaitActiveServer()));
+    }
+
+    /** Returns the standby, which no message of {@code node} reaches any more. */
+    private static SimulatedNode restartStandbyWithout(ScriptedCluster cluster, SimulatedNode node) {
+        SimulatedNode standby = getStandby(cluster);
+        standby.crash();
+        cluster.simulation.getNetwork().partition(List.of(node), List.of(standby));
+        cluster.nodes.startNode(standby);
+        cluster.runSeconds(5);
+        return standby;
     }
 
     private static void runRandomStep(

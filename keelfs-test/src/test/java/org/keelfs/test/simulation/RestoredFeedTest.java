@@ -13,7 +13,7 @@ import org.keelfs.metadata.feed.proto.ReadChangesRequest;
 class RestoredFeedTest extends RestoreFixture {
     @Test
     void everyPositionFromBeforeARestoreIsAGap() {
-        List<Long> positions = new ArrayList<>(List.of(readPage(0).getLastTxid()));
+        List<Long> positions = new ArrayList<>(List.of(startWatch()));
         SimulatedBackup backup = createBackup();
         for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
             cluster.call(new ClientRequest.Mkdirs("/discarded", 0755, true));
@@ -23,7 +23,8 @@ class RestoredFeedTest extends RestoreFixture {
 
             restoreBackup(backup);
             awaitSafeModeEnd();
-            long newPosition = readPage(positions.getLast()).getAfterTxid();
+            assertThat(readPage(positions.getLast()).getAfterTxid()).isNotIn(positions);
+            long newPosition = startWatch();
             cluster.call(new ClientRequest.Mkdirs("/more/events/than/were/discarded", 0755, true));
 
             assertThat(positions)
@@ -33,6 +34,12 @@ class RestoredFeedTest extends RestoreFixture {
             assertThat(readPage(newPosition).getEventsList()).hasSize(5);
             positions.add(newPosition);
         }
+    }
+
+    private long startWatch() {
+        return cluster.call(new ClientRequest.ReadChanges(
+                        ReadChangesRequest.newBuilder().setPath("/").build()))
+                .lastTxid();
     }
 
     private ChangePage readPage(long afterTxid) {

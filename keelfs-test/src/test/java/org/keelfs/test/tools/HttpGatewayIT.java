@@ -499,17 +499,24 @@ class HttpGatewayIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"POST, APPEND", "DELETE, DELETE"})
-    void waitingChangeWithABodyIsCancelledByADisconnect(String method, String operation) throws IOException {
-        Path file = new Path("/user/ana/cancelled/" + operation);
+    @CsvSource({"POST, APPEND, false", "POST, APPEND, true", "DELETE, DELETE, true"})
+    void waitingChangeWithABodyIsCancelledByADisconnect(String method, String operation, boolean waitsInSocket)
+            throws IOException {
+        Path file = new Path("/user/ana/cancelled/" + operation + waitsInSocket);
         webHdfs.create(file).close();
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
             cluster.pause("router-0", "router-1");
             try {
+                if (waitsInSocket) {
+                    // The gateway reads the change after this request, so the disconnect precedes its first call.
+                    socket.getOutputStream().write(formatUpload("GET", file, "GETFILESTATUS", 0, ""));
+                }
                 socket.getOutputStream().write(formatUpload(method, file, operation, 3, "old"));
                 socket.shutdownOutput();
-                // The outage must outlast the delay after which an append counts as having waited.
-                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+                if (!waitsInSocket) {
+                    // The outage outlasts the RPC timeout, so the append is retried.
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+                }
             } finally {
                 cluster.resume("router-0", "router-1");
             }

@@ -142,12 +142,27 @@ public final class XAttrCalls {
     }
 
     public static boolean hasCapacity(InodeTable inodes, int inode) {
-        // Converting from the format of version 1 copies every attribute.
-        return inodes.hasXAttrCapacity((inodes.countXAttrs(inode) + 1) * MAX_STORED_BYTES);
+        return inodes.hasXAttrCapacity(getMaxAddedBytes(inodes, inode));
+    }
+
+    /** Like {@link #checkCapacity}, for a call that removes data. It may use the cells that other calls must leave free. */
+    public static void checkReserve(InodeTable inodes, int inode) throws ClientException {
+        if (!inodes.hasXAttrReserve(getMaxAddedBytes(inodes, inode))) {
+            throw new ClientException(ErrorKind.IO, "The table of extended attributes is full, and so is its reserve");
+        }
+    }
+
+    /** A change copies every attribute that a snapshot shares, or that has the format of version 1. */
+    private static int getMaxAddedBytes(InodeTable inodes, int inode) {
+        return (inodes.countXAttrs(inode) + 1) * MAX_STORED_BYTES;
     }
 
     private Done appendEdit(Call call, int inode, StoredXAttr attribute, boolean remove) throws ClientException {
-        checkCapacity(inodes, inode);
+        if (remove) {
+            checkReserve(inodes, inode);
+        } else {
+            checkCapacity(inodes, inode);
+        }
         UpdateXAttrEdit.Builder update = UpdateXAttrEdit.newBuilder()
                 .setInode(inode)
                 .setAttribute(attribute)

@@ -58,6 +58,11 @@ public final class FeedCalls {
         ReadChangesRequest request = query.request();
         List<String> names = parsePath(request.getPath());
         checkReadable(call.getUser(), request);
+        checkFeatureVersion();
+        // Otherwise the next poll of a reader would restart the watch that an operator has stopped.
+        if (request.hasAfterTxid() && feed.findCoveringWatches(names).isEmpty()) {
+            return ChangeRange.UNWATCHED;
+        }
         IntList watchIds = ensureWatch(call.getUser(), names);
         long afterTxid = request.hasAfterTxid() ? request.getAfterTxid() : feed.getNewestTxid();
         int watchId = chooseWatch(watchIds, afterTxid);
@@ -79,8 +84,19 @@ public final class FeedCalls {
                     "Access denied for user " + call.getUser().name()
                             + ": inotify needs a superuser, while 'keelfs watch' needs only read permission");
         }
+        checkFeatureVersion();
         int watchId = ensureWatch(call.getUser(), List.of()).getInt(0);
         return readRange(watchId, query.afterTxid().orElse(feed.getNewestTxid()), event -> event);
+    }
+
+    /** Stops the watch of exactly {@code path}, and returns false if there is none. */
+    public boolean stopWatch(String path) throws ClientException {
+        String watchedPath = joinPath(parsePath(path));
+        String safeModeReason = support.cluster().replicas().findSafeModeReason();
+        if (safeModeReason != null) {
+            throw new ClientException(ErrorKind.IO, "No watch can be stopped in safe mode: " + safeModeReason);
+        }
+        return watches.stopWatch(watchedPath);
     }
 
     /** Not for safe mode. */
@@ -125,18 +141,32 @@ public final class FeedCalls {
         }
     }
 
-    /** Returns the watches that record the events of the path {@code names}, deepest first. There is at least one. */
-    private IntList ensureWatch(User user, List<String> names) throws ClientException {
+    private void checkFeatureVersion() throws ClientException {
         if (!support.edits().isAtLeast(FeatureVersion.CHANGE_FEED)) {
             throw new ClientException(
                     ErrorKind.UNSUPPORTED,
                     "The change feed needs feature version " + FeatureVersion.CHANGE_FEED + ". Finalize the upgrade");
         }
-        String path = "/" + String.join("/", names);
+    }
+
+    private static String joinPath(List<String> names) {
+        return "/" + String.join("/", names);
+    }
+
+    /** Returns the watches that record the events of the path {@code names}, deepest first. There is at least one. */
+    private IntList ensureWatch(User user, List<String> names) throws ClientException {
+        String path = joinPath(names);
         IntList watchIds = feed.findCoveringWatches(names);
         if (!watchIds.isEmpty()
                 && requireNonNull(feed.findWatch(watchIds.getInt(0))).getPath().equals(path)) {
             return watchIds;
+        }
+        if (names.isEmpty() && !user.superuser()) {
+            throw new ClientException(
+                    ErrorKind.ACCESS_DENIED,
+                    "Access denied for user " + user.name()
+                            + ": a watch of / records every change, so only a superuser can start it."
+                            + " Watch a directory below it");
         }
         String safeModeReason = support.cluster().replicas().findSafeModeReason();
         if (safeModeReason == null) {

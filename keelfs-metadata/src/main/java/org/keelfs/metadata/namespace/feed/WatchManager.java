@@ -84,6 +84,17 @@ final class WatchManager {
         recordRead(watchId);
     }
 
+    boolean stopWatch(String path) {
+        for (Watch watch : feed.getWatches()) {
+            if (watch.getPath().equals(path)) {
+                edits.appendServerEdit(NamespaceEdit.newBuilder()
+                        .setUpdateWatches(UpdateWatchesEdit.newBuilder().addStoppedIds(watch.getId())));
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Journals that watches still have readers, and stops the idle ones. Not for safe mode. */
     void runMaintenance() {
         UpdateWatchesEdit.Builder edit = UpdateWatchesEdit.newBuilder();

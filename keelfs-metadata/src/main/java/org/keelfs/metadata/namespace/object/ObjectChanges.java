@@ -8,15 +8,18 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.CheckUpload;
 import org.keelfs.metadata.api.ClientRequest.CommitObject;
 import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ClientRequest.DeleteObject;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+import org.keelfs.metadata.api.ClientRequest.StageObject;
 import org.keelfs.metadata.api.ClientRequest.StartUpload;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.StagedObject;
 import org.keelfs.metadata.namespace.CompactionSettings;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceSettings;
@@ -38,6 +41,7 @@ import org.keelfs.metadata.namespace.proto.NewPath;
 import org.keelfs.metadata.namespace.proto.StartUploadEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.write.StagedFiles;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
 import org.keelfs.metadata.s3.proto.ObjectCondition;
@@ -65,10 +69,12 @@ public final class ObjectChanges {
     private final EditWriter edits;
     private final NewPaths newPaths;
     private final ObjectPaths paths;
+    private final StagedFiles stagedFiles;
     private final int maxBlockCount;
     private final long compactionDelayMillis;
 
-    public ObjectChanges(CallSupport support) {
+    public ObjectChanges(CallSupport support, StagedFiles stagedFiles) {
+        this.stagedFiles = stagedFiles;
         state = support.state();
         inodes = state.getInodes();
         objects = state.getStoredObjects();
@@ -98,6 +104,16 @@ public final class ObjectChanges {
             target.setStagingDirectory(ObjectPaths.getStagingPath(user, name.getDirectory()));
         }
         return target.build();
+    }
+
+    public StagedObject stageObject(Call call, StageObject stage) throws ClientException {
+        String directory =
+                checkUpload(call, new CheckUpload(stage.request().getCommit())).getStagingDirectory();
+        if (directory.isEmpty() || !stage.request().getPath().startsWith(directory + "/")) {
+            throw new ClientException(
+                    ErrorKind.UPLOAD_NOT_FOUND, stage.request().getPath() + " is not in the user's staging directory");
+        }
+        return stagedFiles.createFile(call, stage.request());
     }
 
     public Done startUpload(Call call, StartUpload start) throws ClientException {
@@ -147,7 +163,8 @@ public final class ObjectChanges {
         }
     }
 
-    public Long commitObject(Call call, CommitObject commit) throws ClientException {
+    /** Returns null while the call is held. */
+    public @Nullable Long commitObject(Call call, CommitObject commit) throws ClientException {
         User user = call.getUser();
         CommitObjectRequest request = commit.request();
         ObjectName name = request.getName();
@@ -159,6 +176,13 @@ public final class ObjectChanges {
                 name,
                 isDirectory == (request.getSourceFileIdsCount() == 0),
                 isDirectory ? "ends in a slash, so it cannot hold data" : "needs a source file");
+        if (request.hasOpenSource()) {
+            Limits.checkRange(
+                    ErrorKind.INVALID_ARGUMENT, "The number of open sources", request.getSourceFileIdsCount(), 1, 1);
+            if (!stagedFiles.tryCloseFile(call, request.getSourceFileIds(0), request.getOpenSource())) {
+                return null;
+            }
+        }
         NamespaceEdit.Builder edit = NamespaceEdit.newBuilder();
         if (!isDirectory) {
             edit.setCommitObject(planFile(user, request, path));
@@ -183,6 +207,7 @@ public final class ObjectChanges {
             checkHoldsOnlyFiles(upload);
             edit.getDeleteBuilder().setInode(upload);
         } else {
+            ObjectPaths.checkDeletable(name);
             int inode = paths.findInode(user, name.getDirectory(), name.getKey());
             if (!paths.isObject(inode)) {
                 return Done.INSTANCE;
@@ -202,7 +227,7 @@ public final class ObjectChanges {
                             ErrorKind.ACCESS_DENIED,
                             "The directory " + name.getKey() + " allows snapshots and is not empty");
                 }
-                XAttrCalls.checkCapacity(inodes, inode);
+                XAttrCalls.checkReserve(inodes, inode);
                 edit.getMarkDirectoryBuilder().setInode(inode);
             } else {
                 edit.getDeleteBuilder().setInode(findOutermostImplicitAncestor(user, inode, bucket));

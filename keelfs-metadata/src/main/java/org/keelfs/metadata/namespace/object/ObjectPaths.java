@@ -14,6 +14,7 @@ import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.ObjectStatus;
@@ -34,6 +35,7 @@ public final class ObjectPaths {
 
     private static final Pattern UPLOAD_ID = Pattern.compile("[0-9a-f]{32}");
     private static final Set<String> INVALID_NAMES = Set.of("", ".", "..", STAGING_NAME);
+    private static final Set<String> RESERVED_NAMES = Set.of(SnapshotTrees.SNAPSHOT_DIRECTORY, STAGING_NAME);
 
     private final InodeTable inodes;
     private final NamespaceState state;
@@ -51,6 +53,17 @@ public final class ObjectPaths {
         return Arrays.stream(path.split("/", -1)).noneMatch(INVALID_NAMES::contains);
     }
 
+    /** Refuses the delete of a key that names a path which S3 does not serve, because "deleted" would be false for that path. */
+    static void checkDeletable(ObjectName name) throws ClientException {
+        if (Arrays.stream(name.getKey().split("/", -1)).anyMatch(RESERVED_NAMES::contains)
+                || joinPath(name.getDirectory(), name.getKey()).startsWith(PathResolver.RESERVED_PATH + "/")) {
+            throw new ClientException(
+                    ErrorKind.ACCESS_DENIED,
+                    "The key " + name.getKey() + " is in " + SnapshotTrees.SNAPSHOT_DIRECTORY + ", " + STAGING_NAME
+                            + " or " + PathResolver.RESERVED_PATH + ", where S3 cannot delete");
+        }
+    }
+
     public static String joinPath(String directory, String relativePath) {
         return directory.endsWith("/") ? directory + relativePath : directory + "/" + relativePath;
     }
@@ -60,7 +73,11 @@ public final class ObjectPaths {
     }
 
     static String getStagingPath(User user, String bucketDirectory) {
-        String userHash = Hashing.sha256().hashString(user.name(), UTF_8).toString();
+        return getStagingPath(user.name(), bucketDirectory);
+    }
+
+    public static String getStagingPath(String userName, String bucketDirectory) {
+        String userHash = Hashing.sha256().hashString(userName, UTF_8).toString();
         return joinPath(bucketDirectory, STAGING_NAME + "/" + userHash.substring(0, 32));
     }
 

@@ -177,6 +177,10 @@ public final class ObjectQueries {
         }
         ObjectName name = request.getName();
         var _ = paths.resolveBucket(user, name.getDirectory());
+        // Only a delete asks for the id alone, and it sends no change for an absent key.
+        if (request.getIdOnly()) {
+            ObjectPaths.checkDeletable(name);
+        }
         int inode = paths.findInode(user, name.getDirectory(), name.getKey());
         if (!paths.isObject(inode)) {
             throw new ClientException(ErrorKind.FILE_NOT_FOUND, "No object has the key " + name.getKey());

@@ -63,7 +63,7 @@ public final class PrefixCopyCalls {
         // A stream notices a replaced first block without a marker.
         boolean needsMarker = prefix.blockId() != blocks.getFirstBlock(file);
         if (needsMarker) {
-            XAttrCalls.checkCapacity(inodes, file);
+            XAttrCalls.checkReserve(inodes, file);
         }
         PrefixCopies.Copy copy =
                 awaitedCopies.awaitCopy(file, prefix, "truncate " + path, () -> resumeCall(call, version));

@@ -89,7 +89,8 @@ public final class ConcurrentQueries {
             case GetListing list -> list.path();
             default -> PathResolver.RESERVED_PATH;
         };
-        return !path.startsWith(PathResolver.RESERVED_PATH) && !result.value().equals(Optional.empty());
+        return !path.startsWith(PathResolver.RESERVED_PATH)
+                && !(result.value() instanceof Optional<?> optional && optional.isEmpty());
     }
 
     private @Nullable QueryResult<?> runQuery(User user, CallContext context, ClientRequest<?> request) {

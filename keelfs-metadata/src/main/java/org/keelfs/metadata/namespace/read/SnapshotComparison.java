@@ -133,8 +133,7 @@ final class SnapshotComparison {
                 levels.removeLast();
             } else {
                 level.lastName = level.batchEnd;
-                SnapshotTrees.Batch batch = trees.readBatch(
-                        level.directory, level.lastName, child -> trees.hasChangedBetween(child, earlierId, laterId));
+                SnapshotTrees.Batch batch = trees.readChangedBatch(level.directory, level.lastName, earlierId, laterId);
                 level.pendingEntries.addAll(batch.entries());
                 level.batchEnd = batch.lastName();
                 // Half, so that every slice gets beyond its first batch.

@@ -101,8 +101,14 @@ public final class NamespaceService implements AutoCloseable {
         concurrentQueries = readHandlers.getConcurrentQueries();
         treeHandlers = new TreeHandlers(handlers, support, subtreeChecks, loop, clock);
         writeHandlers = new WriteHandlers(handlers, support, editLog, loop, clock);
-        objectHandlers =
-                new ObjectHandlers(handlers, support, readHandlers.getLocations(), reports, tokens.getSecret(), clock);
+        objectHandlers = new ObjectHandlers(
+                handlers,
+                support,
+                writeHandlers.getStagedFiles(),
+                readHandlers.getLocations(),
+                reports,
+                tokens.getSecret(),
+                clock);
         delegationTokens = new DelegationTokenCalls(support, clock);
         TokenHandlers.addHandlers(handlers, delegationTokens);
         DirectorySnapshotHandlers.addHandlers(handlers, support, scheduler, clock);
@@ -148,6 +154,10 @@ public final class NamespaceService implements AutoCloseable {
     /** Runs a call of the configured superuser, for an operator. */
     public <R> void handleOperatorCall(ClientRequest<R> request, Reply<R> reply) {
         handle(new CallContext(users.getRootOwnership().owner(), 0, 0, -1, -1, ""), request, reply);
+    }
+
+    public FeedCalls getFeedCalls() {
+        return feedCalls;
     }
 
     public SnapshotScheduler getSnapshotScheduler() {

@@ -10,6 +10,8 @@ import org.keelfs.metadata.namespace.object.Compactions;
 import org.keelfs.metadata.namespace.object.ObjectChanges;
 import org.keelfs.metadata.namespace.object.ObjectQueries;
 import org.keelfs.metadata.namespace.object.UploadExpirer;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.write.StagedFiles;
 import org.keelfs.metadata.s3.SecretEncryption;
 
 /** Wires the calls of S3 gateways, and the expiry of their uploads. */
@@ -19,13 +21,14 @@ final class ObjectHandlers {
     ObjectHandlers(
             CallHandlers handlers,
             CallSupport support,
+            StagedFiles stagedFiles,
             ReaderLocations locations,
             ReportProgress reports,
             ClusterSecret secret,
             Clock clock) {
         expirer = new UploadExpirer(support, clock);
         ObjectQueries queries = new ObjectQueries(support, locations, reports, new SecretEncryption(secret), clock);
-        ObjectChanges changes = new ObjectChanges(support);
+        ObjectChanges changes = new ObjectChanges(support, stagedFiles);
         Compactions compactions = new Compactions(support, changes, clock);
         handlers.addQuery(ClientRequest.FindCompaction.class, compactions::findJob)
                 .addVoidChange(ClientRequest.StartCompaction.class, compactions::startCompaction)
@@ -39,6 +42,11 @@ final class ObjectHandlers {
                         (_, _) -> support.state().getS3Registry().listBuckets())
                 .addQuery(ClientRequest.CheckUpload.class, changes::checkUpload)
                 .addVoidChange(ClientRequest.StartUpload.class, changes::startUpload)
+                .addChange(
+                        ClientRequest.StageObject.class,
+                        changes::stageObject,
+                        (_, stage, outcome) -> stagedFiles.repeatResult(
+                                stage.request(), CallHandlers.requireType(outcome, NamespaceEdit.CREATE_FIELD_NUMBER)))
                 .addChange(ClientRequest.CommitObject.class, changes::commitObject, (_, _, outcome) -> outcome.value())
                 .addVoidChange(ClientRequest.DeleteObject.class, changes::deleteObject);
     }

@@ -25,6 +25,7 @@ import org.keelfs.metadata.namespace.write.FsyncCalls;
 import org.keelfs.metadata.namespace.write.LeaseManager;
 import org.keelfs.metadata.namespace.write.OpenFileCalls;
 import org.keelfs.metadata.namespace.write.PipelineCalls;
+import org.keelfs.metadata.namespace.write.StagedFiles;
 import org.keelfs.metadata.namespace.write.TruncateCalls;
 
 /** Wires the calls that change the contents of files, and the upkeep of their leases. */
@@ -33,6 +34,7 @@ final class WriteHandlers {
     private final LeaseManager leaseManager;
     private final CompleteCalls completions;
     private final PrefixCopyCalls prefixCopyCalls;
+    private final StagedFiles stagedFiles;
 
     WriteHandlers(CallHandlers handlers, CallSupport support, EditLog editLog, EventLoop loop, Clock clock) {
         this.editLog = editLog;
@@ -41,6 +43,7 @@ final class WriteHandlers {
         prefixCopyCalls = new PrefixCopyCalls(support);
         OpenFileCalls openFiles = new OpenFileCalls(support, leaseManager, prefixCopyCalls);
         PipelineCalls pipelines = new PipelineCalls(support, leaseManager, completions);
+        stagedFiles = new StagedFiles(support, openFiles, pipelines, completions);
         handlers.addChange(
                         Create.class,
                         openFiles::create,
@@ -75,6 +78,10 @@ final class WriteHandlers {
                 .addBooleanChange(Complete.class, completions::complete)
                 .addBooleanChange(Truncate.class, new TruncateCalls(support, leaseManager, prefixCopyCalls)::truncate)
                 .addQuery(RenewLease.class, (_, request) -> leaseManager.renewLeases(request.clientName()));
+    }
+
+    StagedFiles getStagedFiles() {
+        return stagedFiles;
     }
 
     void setQuorumReached(boolean quorumReached) {

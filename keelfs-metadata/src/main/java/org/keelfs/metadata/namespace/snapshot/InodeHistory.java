@@ -1,11 +1,14 @@
 package org.keelfs.metadata.namespace.snapshot;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots.HeldList;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.RowAllocator;
 import org.keelfs.metadata.table.HashIndex;
+import org.keelfs.metadata.table.RowPrefetcher;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -60,6 +63,27 @@ public final class InodeHistory {
             row = index.getNextCandidate(row);
         }
         return row;
+    }
+
+    /** Returns {@link #findRow} of each of {@code liveInodes}. It takes one step for all of them at a time, so that their cache misses overlap. */
+    IntArrayList findRows(IntList liveInodes) {
+        IntArrayList foundRows = new IntArrayList(liveInodes.size());
+        for (int position = 0; position < liveInodes.size(); position++) {
+            int inode = liveInodes.getInt(position);
+            foundRows.add(inodes.hasHistory(inode) ? index.getFirstCandidate(HashCommon.mix(inode)) : 0);
+        }
+        for (boolean advanced = true; advanced; ) {
+            RowPrefetcher.prefetchRows(rows, foundRows);
+            advanced = false;
+            for (int position = 0; position < foundRows.size(); position++) {
+                int row = foundRows.getInt(position);
+                if (row != 0 && getInode(row) != liveInodes.getInt(position)) {
+                    foundRows.set(position, index.getNextCandidate(row));
+                    advanced = true;
+                }
+            }
+        }
+        return foundRows;
     }
 
     public int findOrAddRow(int inode) {

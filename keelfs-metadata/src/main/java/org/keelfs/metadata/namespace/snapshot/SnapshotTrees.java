@@ -11,6 +11,7 @@ import static org.keelfs.metadata.namespace.snapshot.RetainedEntries.Field.HOLDE
 import static org.keelfs.metadata.namespace.snapshot.RetainedEntries.Field.INODE;
 import static org.keelfs.metadata.namespace.snapshot.RetainedEntries.Field.OLDER_OF_INODE;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -148,27 +149,35 @@ public final class SnapshotTrees {
         return child[0];
     }
 
-    /** Returns whether the link of a live {@code inode}, the inode itself or anything below it differs between two states. */
-    public boolean hasChangedBetween(int inode, int earlierId, int laterId) {
-        int row = history.findRow(inode);
-        int firstLinkId = history.getField(row, FIRST_LINK_ID);
-        if (firstLinkId > earlierId) {
-            return firstLinkId <= laterId;
+    /** Returns those of {@code liveInodes} whose link, own row or subtree differs between two states. */
+    private IntList selectChanged(IntList liveInodes, int earlierId, int laterId) {
+        IntList rows = history.findRows(liveInodes);
+        int[] newestCopies = new int[rows.size()];
+        for (int index = 0; index < newestCopies.length; index++) {
+            newestCopies[index] = history.getField(rows.getInt(index), NEWEST_SAVED_INODE);
         }
-        int copy = history.getField(row, NEWEST_SAVED_INODE);
-        while (copy != 0 && saved.getField(copy, SavedInodes.Field.HOLDER_ID) >= laterId) {
-            copy = saved.getField(copy, SavedInodes.Field.OLDER);
+        int[] holderIds = saved.findHoldersBelow(newestCopies, laterId);
+        IntList changed = new IntArrayList();
+        for (int index = 0; index < holderIds.length; index++) {
+            int firstLinkId = history.getField(rows.getInt(index), FIRST_LINK_ID);
+            if (firstLinkId > earlierId ? firstLinkId <= laterId : holderIds[index] >= earlierId) {
+                changed.add(liveInodes.getInt(index));
+            }
         }
-        return copy != 0 && saved.getField(copy, SavedInodes.Field.HOLDER_ID) >= earlierId;
+        return changed;
     }
 
     /** Returns the next live and retained entries of {@code directory} whose names sort after {@code startAfter}. */
     public Batch readBatch(int directory, byte[] startAfter) {
-        return readBatch(directory, startAfter, _ -> true);
+        return readBatch(directory, startAfter, UnaryOperator.identity());
     }
 
-    /** Like the other {@code readBatch}, but omits the live children that {@code childFilter} rejects. */
-    public Batch readBatch(int directory, byte[] startAfter, IntPredicate childFilter) {
+    /** Like {@link #readBatch(int, byte[])}, but omits the live children that are the same in two states. */
+    public Batch readChangedBatch(int directory, byte[] startAfter, int earlierId, int laterId) {
+        return readBatch(directory, startAfter, children -> selectChanged(children, earlierId, laterId));
+    }
+
+    private Batch readBatch(int directory, byte[] startAfter, UnaryOperator<IntList> childFilter) {
         IntList children = tree.listChildren(directory, startAfter, BATCH_SIZE);
         byte[] liveEnd = children.size() == BATCH_SIZE ? inodes.getName(children.getInt(BATCH_SIZE - 1)) : null;
         List<Entry> found = new ArrayList<>();
@@ -180,15 +189,13 @@ public final class SnapshotTrees {
         });
         int rowCount = 1 + children.size() + found.size();
         byte[] lastName = found.size() < BATCH_SIZE ? liveEnd : found.getLast().name();
-        for (int index = 0; index < children.size(); index++) {
-            int child = children.getInt(index);
-            if (childFilter.test(child)) {
-                Entry entry = getLiveEntry(child);
-                if (lastName != null && Arrays.compare(entry.name(), lastName) > 0) {
-                    break;
-                }
-                found.add(entry);
+        IntList selected = childFilter.apply(children);
+        for (int index = 0; index < selected.size(); index++) {
+            Entry entry = getLiveEntry(selected.getInt(index));
+            if (lastName != null && Arrays.compare(entry.name(), lastName) > 0) {
+                break;
             }
+            found.add(entry);
         }
         found.sort(Comparator.comparing(Entry::name, Arrays::compare));
         return new Batch(found, lastName, rowCount + found.size());

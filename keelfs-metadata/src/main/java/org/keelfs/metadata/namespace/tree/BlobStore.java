@@ -13,6 +13,7 @@ public final class BlobStore {
     private static final int DATA = 5;
     private static final int CELL_BYTES = 32;
     private static final int DATA_BYTES = CELL_BYTES - DATA;
+    private static final int CELLS_PER_RESERVED_CELL = 8;
 
     private final RowTable cells;
     private final RowAllocator allocator;
@@ -30,9 +31,15 @@ public final class BlobStore {
         return cells;
     }
 
-    /** Returns whether {@code blobCount} blobs of {@code byteCount} bytes each fit. */
+    /** Returns whether {@code blobCount} blobs of {@code byteCount} bytes each fit, and leave the reserve free. */
     boolean hasCapacity(int blobCount, int byteCount) {
-        return allocator.getAvailableCount() >= (long) blobCount * Math.ceilDiv(byteCount, DATA_BYTES);
+        return allocator.getAvailableCount() - cells.getRowCapacity() / CELLS_PER_RESERVED_CELL
+                >= (long) blobCount * Math.ceilDiv(byteCount, DATA_BYTES);
+    }
+
+    /** Returns whether a blob of {@code byteCount} bytes fits if it may use the reserve. */
+    boolean hasReserve(int byteCount) {
+        return allocator.getAvailableCount() >= Math.ceilDiv(byteCount, DATA_BYTES);
     }
 
     public int addBlob(byte[] source, int offset, int byteCount) {

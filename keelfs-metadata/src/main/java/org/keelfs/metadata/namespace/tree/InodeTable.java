@@ -171,6 +171,10 @@ public final class InodeTable {
         return blobs.hasCapacity(1, byteCount);
     }
 
+    public boolean hasXAttrReserve(int byteCount) {
+        return blobs.hasReserve(byteCount);
+    }
+
     public long getFileId(int inode) {
         int liveInode = getLiveInode(inode);
         return (long) rows.getInt(liveInode, REUSE_COUNT) << Integer.SIZE | liveInode;

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace.tree;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.keelfs.metadata.table.RowPrefetcher;
 import org.keelfs.metadata.table.RowTable;
 
 /**
@@ -57,6 +59,38 @@ public final class SavedInodes {
 
     public int getField(int copy, Field field) {
         return rows.getInt(InodeTable.getRow(copy), field.offset);
+    }
+
+    /**
+     * Follows each of {@code copies}, which may be 0, to the first copy whose holder is below {@code snapshotId}, and returns those
+     * holders, or 0. It takes one step for all of them at a time, so that their cache misses overlap.
+     */
+    public int[] findHoldersBelow(int[] copies, int snapshotId) {
+        int[] holderIds = new int[copies.length];
+        IntArrayList cursors = new IntArrayList(copies.length);
+        int[] positions = new int[copies.length];
+        for (int position = 0; position < copies.length; position++) {
+            if (copies[position] != 0) {
+                positions[cursors.size()] = position;
+                cursors.add(InodeTable.getRow(copies[position]));
+            }
+        }
+        while (!cursors.isEmpty()) {
+            RowPrefetcher.prefetchRows(rows, cursors);
+            int remainingCount = 0;
+            for (int index = 0; index < cursors.size(); index++) {
+                int holderId = rows.getInt(cursors.getInt(index), Field.HOLDER_ID.offset);
+                int older = rows.getInt(cursors.getInt(index), Field.OLDER.offset);
+                if (holderId < snapshotId) {
+                    holderIds[positions[index]] = holderId;
+                } else if (older != 0) {
+                    positions[remainingCount] = positions[index];
+                    cursors.set(remainingCount++, InodeTable.getRow(older));
+                }
+            }
+            cursors.size(remainingCount);
+        }
+        return holderIds;
     }
 
     public void setField(int copy, Field field, int value) {

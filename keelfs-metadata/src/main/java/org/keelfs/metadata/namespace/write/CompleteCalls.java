@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
@@ -64,17 +65,25 @@ public final class CompleteCalls {
     @Nullable
     public Boolean complete(Call call, Complete request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
+        if (tryClose(file, request, edit -> edits.appendCallEdit(call, edit))) {
+            return true;
+        }
+        holdCall(file, call);
+        return null;
+    }
+
+    /** Returns whether {@code file} is closed as {@code request} states, or false if it lacks reported replicas. */
+    boolean tryClose(int file, Complete request, Consumer<NamespaceEdit.Builder> appender) throws ClientException {
         if (isClosedWith(file, request.last())) {
             return true;
         }
         Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
         long lastLength = PipelineCalls.getFinalLength(blocks, lease, request.last());
         if (!hasReportedReplicas(lease, lastLength)) {
-            holdCall(file, call);
-            return null;
+            return false;
         }
         CloseEdit.Builder edit = CloseEdit.newBuilder().setInode(file).setLastLength(lastLength);
-        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setClose(edit));
+        appender.accept(NamespaceEdit.newBuilder().setClose(edit));
         return true;
     }
 
@@ -128,12 +137,19 @@ public final class CompleteCalls {
      * client, which would give up after one RPC timeout.
      */
     void holdCall(int file, Call call) throws ClientException {
-        Hold hold = holdsByFile.computeIfAbsent(
-                file, _ -> new Hold(clock.nowNanos() + timeout.get().toNanos(), new ArrayList<>()));
-        if (clock.nowNanos() - hold.deadlineNanos() >= 0) {
+        if (!tryHoldCall(file, call, timeout.get())) {
             throw new ClientException(
                     cluster.replicas().hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
                     "Cannot close " + state.getTree().getPath(file) + ": a block has too few reported replicas");
+        }
+    }
+
+    /** Returns false instead of holding the call if the file's calls have been held for {@code holdTimeout}. */
+    boolean tryHoldCall(int file, Call call, Duration holdTimeout) {
+        Hold hold = holdsByFile.computeIfAbsent(
+                file, _ -> new Hold(clock.nowNanos() + holdTimeout.toNanos(), new ArrayList<>()));
+        if (clock.nowNanos() - hold.deadlineNanos() >= 0) {
+            return false;
         }
         hold.calls().add(call);
         if (!pollScheduled) {
@@ -145,6 +161,7 @@ public final class CompleteCalls {
                 }
             });
         }
+        return true;
     }
 
     private void resumeCalls(int file) {

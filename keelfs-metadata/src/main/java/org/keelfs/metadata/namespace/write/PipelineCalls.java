@@ -97,13 +97,38 @@ public final class PipelineCalls {
             completions.holdCall(file, call);
             return null;
         }
+        edits.appendCallEdit(call, planBlock(lease, previousLength, request.excludedNodes()));
+        return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
+    }
+
+    /** Adds the first block of a file that the running call has created. An {@code addBlock} of its writer returns the same block. */
+    LocatedBlock addFirstBlock(long fileId, String clientName) throws ClientException {
+        int file = tree.findLinkedInode(fileId);
+        edits.appendServerEdit(planBlock(leaseManager.requireLease(file, clientName), 0, List.of()));
+        return locateOpenBlock(leaseManager.requireLease(file, clientName));
+    }
+
+    /** Returns the result of {@link #addFirstBlock} again, or null if the file has no such block, or no longer that writer. */
+    @Nullable
+    LocatedBlock findFirstBlock(long fileId, String clientName) {
+        try {
+            Lease lease = leaseManager.requireLease(tree.findLinkedInode(fileId), clientName);
+            return isRepeatedAddBlock(lease, null) ? locateOpenBlock(lease) : null;
+        } catch (ClientException _) {
+            return null;
+        }
+    }
+
+    private NamespaceEdit.Builder planBlock(Lease lease, long previousLength, List<String> excludedNames)
+            throws ClientException {
+        int file = lease.getInode();
         Limits.checkRange(
                 ErrorKind.IO, "The number of blocks in a file", inodes.getBlockCount(file) + 1L, 0, maxBlockCount);
         blocks.checkCapacity();
         // The previous block, if it is open, has counted as full until now.
         long addedBytes = blocks.findOpenBlock(file) != 0 ? previousLength : inodes.getBlockSize(file);
         quotas.checkFileGrowth(file, addedBytes * inodes.getReplication(file));
-        int[] excludedNodes = locator.findNodes(request.excludedNodes());
+        int[] excludedNodes = locator.findNodes(excludedNames);
         int[] members = cluster.placement()
                 .chooseTargets(
                         inodes.getReplication(file),
@@ -128,8 +153,7 @@ public final class PipelineCalls {
                 .setPreviousLength(previousLength)
                 .addAllMembers(IntList.of(members))
                 .setBlockId(blocks.peekNextBlockId());
-        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAddBlock(edit));
-        return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
+        return NamespaceEdit.newBuilder().setAddBlock(edit);
     }
 
     /** A writer that has lost the new block, which it never wrote, gets the error of a new call. */

@@ -48,7 +48,7 @@ public final class TruncateCalls {
         prefixCopyCalls.checkUnchangedWhileHeld(call, file, request.path());
         TruncateEdit.Builder edit = TruncateEdit.newBuilder().setInode(file).setNewLength(newLength);
         if (edits.isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
-            XAttrCalls.checkCapacity(inodes, file);
+            XAttrCalls.checkReserve(inodes, file);
         } else if (newLength > 0 && !prefixCopyCalls.tryAddCopy(call, request.path(), edit)) {
             return null;
         }
