@@ -5,7 +5,7 @@
 
   <groupId>org.keelfs</groupId>
   <artifactId>keelfs-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>KeelFS</name>
   <description>An HDFS-compatible file store whose metadata server restarts in seconds.</description>

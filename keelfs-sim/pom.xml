@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.keelfs</groupId>
     <artifactId>keelfs-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>keelfs-sim</artifactId>

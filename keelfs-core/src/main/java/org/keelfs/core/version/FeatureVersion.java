@@ -22,11 +22,14 @@ public final class FeatureVersion {
     /** The formats that docs/internals/formats.md lists for version 4. */
     public static final int V4 = 4;
 
+    /** The formats that docs/internals/formats.md lists for version 5. */
+    public static final int V5 = 5;
+
     /** The version of the previous release. No peer may be older, and the first active server raises older data to it. */
     public static final int OLDEST_RUNNING = V3;
 
     /** The newest version that this release supports. */
-    public static final int NEWEST = V4;
+    public static final int NEWEST = V5;
 
     /** The journal records the opens of streams that fetch their blocks in parts. */
     public static final int PARTIAL_OPENS = V4;
