@@ -1,5 +1,6 @@
 package org.keelfs.test.operations;
 
+import org.keelfs.cli.cluster.PortRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
@@ -67,18 +68,16 @@ class ReleaseArchiveIT {
                 .results()
                 .map(comment -> comment.group(1))
                 .toArray(String[]::new);
-        int gatewayPort;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            gatewayPort = socket.getLocalPort();
-        }
         String script = """
                 set -euxo pipefail
                 export PATH=$0/bin:$PATH JAVA_HOME=$1
                 trap 'kill $(jobs -p) || true; keelfs cluster stop --dir cluster' EXIT
-                """ + commands.replace("9870", Integer.toString(gatewayPort));
+                """ + commands;
 
-        String output =
-                runProcess(List.of("bash", "-c", script, unpackArchive().toString(), System.getProperty("java.home")));
+        String output;
+        try (PortRange gatewayPort = PortRange.reserve(1)) {
+            output = runProcess(List.of("bash", "-c", script.replace("9870", Integer.toString(gatewayPort.getFirstPort())), unpackArchive().toString(), System.getProperty("java.home")));
+        }
 
         assertThat(expectedLines).isNotEmpty();
         assertThat(output.lines()).containsSubsequence(expectedLines);

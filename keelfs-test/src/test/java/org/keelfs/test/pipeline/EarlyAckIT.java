@@ -229,10 +229,13 @@ class EarlyAckIT {
         return connection;
     }
 
-    /** Writes the contents to {@code output}, and pauses each original member in turn, for more bytes than a window. */
+    /**
+     * Writes the contents to {@code output}, and pauses each original member in turn, for more bytes than a window. It
+     * withholds the last byte meanwhile, because a gateway closes the file as soon as it has the whole body.
+     */
     private void writePastSilentMembers(OutputStream output) throws IOException {
         int stepBytes = 7 << 20;
-        int offset = CONTENTS.length - 3 * stepBytes;
+        int offset = CONTENTS.length - 3 * stepBytes - 1;
         try (output) {
             output.write(CONTENTS, 0, offset);
             for (String member : awaitCluster()
@@ -247,6 +250,7 @@ class EarlyAckIT {
                     cluster.processes.kill(member);
                 }
             }
+            output.write(CONTENTS, offset, 1);
         }
     }
 

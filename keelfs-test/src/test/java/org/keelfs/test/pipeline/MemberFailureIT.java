@@ -221,6 +221,7 @@ class MemberFailureIT {
     @Test
     void deadNodeDetectionReadmitsRestartedNodes() throws IOException {
         cluster.writeFile(path, FLUSHED_LENGTH);
+        awaitCluster().until(() -> cluster.getBlocks(path).getFirst().getLocations().length == 3);
         org.apache.hadoop.conf.Configuration configuration = cluster.processes.createClientConfiguration();
         configuration.setBoolean("dfs.client.deadnode.detection.enabled", true);
         configuration.setInt("dfs.client.deadnode.detection.probe.deadnode.interval.ms", 100);

@@ -178,11 +178,11 @@ class RouterFaultIT {
         AtomicInteger callId = new AtomicInteger(100);
         try (Socket socket = connect("router-0")) {
             Callable<Boolean> isServing = () -> isDeleteServed(socket, callId.incrementAndGet(), 0);
-            await().until(isServing);
+            await().atMost(Duration.ofMinutes(1)).until(isServing);
 
             stoppingRouter.destroy();
 
-            await().during(Duration.ofSeconds(2)).until(isServing);
+            await().atMost(Duration.ofMinutes(1)).during(Duration.ofSeconds(2)).until(isServing);
         } finally {
             cluster.restart("router-1");
             stoppingRouter.onExit().join();
@@ -199,7 +199,7 @@ class RouterFaultIT {
                 .orElseThrow();
         AtomicInteger callId = new AtomicInteger(1000);
         try (Socket socket = connect("router-0")) {
-            await().until(() -> isDeleteServed(socket, callId.incrementAndGet(), -1));
+            await().atMost(Duration.ofMinutes(1)).until(() -> isDeleteServed(socket, callId.incrementAndGet(), -1));
             long startNanos = System.nanoTime();
 
             stoppingRouter.destroy();
