@@ -8,11 +8,17 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
+import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.CheckAccess;
+import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest.Fsync;
+import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
@@ -23,6 +29,8 @@ import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
+import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.Quota;
 
@@ -54,6 +62,46 @@ class PermissionsTest extends NamespaceFixture {
                 .isEmpty();
         user = "carol";
         assertThat(call(new Delete("/f", false))).isTrue();
+    }
+
+    @Test
+    void refusesTheCallsOfAWriterFromEveryOtherUser() {
+        makeDirectory("/tmp", 01777);
+        user = "alice";
+        BlockVersion block = startFile("/tmp/f");
+        long fileId = getStatus("/tmp/f").fileId();
+        BlockVersion laterBlock =
+                call(new UpdateBlockForPipeline(WRITER, block)).block();
+
+        user = "bob";
+        assertRefused(ACCESS_DENIED, new AddBlock("/tmp/f", fileId, WRITER, withLength(block, 1), List.of()));
+        assertRefused(ACCESS_DENIED, new AbandonBlock("/tmp/f", fileId, WRITER, block));
+        assertRefused(ACCESS_DENIED, new GetAdditionalNodes("/tmp/f", fileId, WRITER, block, List.of(), List.of(), 1));
+        assertRefused(ACCESS_DENIED, new UpdateBlockForPipeline(WRITER, block));
+        assertRefused(ACCESS_DENIED, new UpdatePipeline(WRITER, block, laterBlock, List.of()));
+        assertRefused(ACCESS_DENIED, new Fsync("/tmp/f", fileId, WRITER, 1));
+        assertRefused(ACCESS_DENIED, new Complete("/tmp/f", fileId, WRITER, withLength(block, 1)));
+
+        user = "alice";
+        assertThat(call(new Complete("/tmp/f", fileId, WRITER, withLength(block, 1))))
+                .isTrue();
+    }
+
+    @Test
+    void errorsRevealNothingBelowADirectoryThatTheUserCannotSearch() {
+        startFile("/private/secret/file");
+        long fileId = getStatus("/private/secret/file").fileId();
+        call(new SetPermission("/private", 0700));
+        user = "alice";
+
+        for (String path : List.of("/private/secret", "/private/absent", "/.reserved/.inodes/" + fileId + "/x")) {
+            assertThat(simulation.awaitResult(submit(new GetBlockLocations(path, 0, 1))))
+                    .asString()
+                    .endsWith("needs --x access to /private (owner " + SUPERUSER + ", group supergroup, mode 700)");
+        }
+        assertThat(simulation.awaitResult(submit(new Fsync("/", fileId, "probe", 0))))
+                .asString()
+                .endsWith("probe does not hold the lease on file " + fileId);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.keelfs.test.operations;
 
-import org.keelfs.cli.cluster.PortRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
@@ -9,7 +8,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.cli.cluster.PortRange;
 import org.keelfs.reference.ChildProcess;
 import org.keelfs.test.architecture.ManualLinks;
 
@@ -76,7 +75,12 @@ class ReleaseArchiveIT {
 
         String output;
         try (PortRange gatewayPort = PortRange.reserve(1)) {
-            output = runProcess(List.of("bash", "-c", script.replace("9870", Integer.toString(gatewayPort.getFirstPort())), unpackArchive().toString(), System.getProperty("java.home")));
+            output = runProcess(List.of(
+                    "bash",
+                    "-c",
+                    script.replace("9870", Integer.toString(gatewayPort.getFirstPort())),
+                    unpackArchive().toString(),
+                    System.getProperty("java.home")));
         }
 
         assertThat(expectedLines).isNotEmpty();

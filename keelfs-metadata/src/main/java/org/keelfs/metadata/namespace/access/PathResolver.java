@@ -193,7 +193,8 @@ public final class PathResolver {
         return path.getInode() == 0 && !inodes.isDirectory(path.deepestInode());
     }
 
-    public void checkAncestorIsDirectory(ResolvedPath path, ErrorKind kind) throws ClientException {
+    /** The error names a path, so the caller checks search access first. */
+    private void checkAncestorIsDirectory(ResolvedPath path, ErrorKind kind) throws ClientException {
         if (hasFileAncestor(path)) {
             String file = path.isInSnapshots() ? "an ancestor" : tree.getPath(path.deepestInode());
             throw new ClientException(kind, "Cannot resolve " + path.text() + ": " + file + " is not a directory");

@@ -308,9 +308,8 @@ public final class QueryCalls {
     }
 
     private int requireReadableFile(User user, ResolvedPath path) throws ClientException {
-        resolver.checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
+        resolver.checkTraversable(user, path);
         int file = resolver.requireFile(path);
-        resolver.checkSearchable(user, path);
         permissions.checkAccess(user, file, READ);
         return file;
     }

@@ -45,8 +45,10 @@ final class ObjectHandlers {
                 .addChange(
                         ClientRequest.StageObject.class,
                         changes::stageObject,
-                        (_, stage, outcome) -> stagedFiles.repeatResult(
-                                stage.request(), CallHandlers.requireType(outcome, NamespaceEdit.CREATE_FIELD_NUMBER)))
+                        (call, stage, outcome) -> stagedFiles.repeatResult(
+                                call,
+                                stage.request(),
+                                CallHandlers.requireType(outcome, NamespaceEdit.CREATE_FIELD_NUMBER)))
                 .addChange(ClientRequest.CommitObject.class, changes::commitObject, (_, _, outcome) -> outcome.value())
                 .addVoidChange(ClientRequest.DeleteObject.class, changes::deleteObject);
     }

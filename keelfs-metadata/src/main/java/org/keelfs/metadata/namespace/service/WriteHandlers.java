@@ -62,8 +62,8 @@ final class WriteHandlers {
                 .addChange(
                         UpdateBlockForPipeline.class,
                         pipelines::updateBlockForPipeline,
-                        (_, request, outcome) -> pipelines.createReply(
-                                request, requireType(outcome, NamespaceEdit.ISSUE_GENERATION_FIELD_NUMBER)))
+                        (call, request, outcome) -> pipelines.createReply(
+                                call, request, requireType(outcome, NamespaceEdit.ISSUE_GENERATION_FIELD_NUMBER)))
                 .addChange(
                         GetAdditionalNodes.class,
                         pipelines::getAdditionalNodes,

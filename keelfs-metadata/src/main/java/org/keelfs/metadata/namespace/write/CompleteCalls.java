@@ -18,6 +18,7 @@ import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
@@ -65,7 +66,7 @@ public final class CompleteCalls {
     @Nullable
     public Boolean complete(Call call, Complete request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        if (tryClose(file, request, edit -> edits.appendCallEdit(call, edit))) {
+        if (tryClose(call.getUser(), file, request, edit -> edits.appendCallEdit(call, edit))) {
             return true;
         }
         holdCall(file, call);
@@ -73,11 +74,12 @@ public final class CompleteCalls {
     }
 
     /** Returns whether {@code file} is closed as {@code request} states, or false if it lacks reported replicas. */
-    boolean tryClose(int file, Complete request, Consumer<NamespaceEdit.Builder> appender) throws ClientException {
+    boolean tryClose(User user, int file, Complete request, Consumer<NamespaceEdit.Builder> appender)
+            throws ClientException {
         if (isClosedWith(file, request.last())) {
             return true;
         }
-        Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
+        Lease lease = leaseManager.requireStreamLease(user, file, request.clientName(), request.fileId());
         long lastLength = PipelineCalls.getFinalLength(blocks, lease, request.last());
         if (!hasReportedReplicas(lease, lastLength)) {
             return false;
@@ -140,7 +142,7 @@ public final class CompleteCalls {
         if (!tryHoldCall(file, call, timeout.get())) {
             throw new ClientException(
                     cluster.replicas().hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
-                    "Cannot close " + state.getTree().getPath(file) + ": a block has too few reported replicas");
+                    "Cannot close file " + inodes.getFileId(file) + ": a block has too few reported replicas");
         }
     }
 

@@ -44,7 +44,7 @@ public final class FsyncCalls {
     /** Returns null while the call is held. */
     public @Nullable Done fsync(Call call, Fsync request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
+        Lease lease = leaseManager.requireStreamLease(call.getUser(), file, request.clientName(), request.fileId());
         long blockId = blocks.findOpenBlock(file);
         long length = request.lastBlockLength();
         if (blockId == 0 || length <= blocks.getLength(blockId)) {

@@ -110,8 +110,11 @@ public final class LeaseManager {
                 : resolver.resolvePath(user, path).getInode();
     }
 
-    /** Returns the lease on {@code inode}, which must be the client's and not be under recovery. */
-    Lease requireLease(int inode, String clientName) throws ClientException {
+    /**
+     * Returns the lease on {@code inode}, which must be that of the user's client and not be under recovery. A caller can
+     * state any file id, so the errors name no path.
+     */
+    Lease requireLease(User user, int inode, String clientName) throws ClientException {
         if (inode == 0) {
             throw new ClientException(
                     ErrorKind.FILE_NOT_FOUND,
@@ -120,13 +123,20 @@ public final class LeaseManager {
         Lease lease = leases.findLease(inode);
         if (lease == null || lease.getRecovering() || !lease.getClientName().equals(clientName)) {
             throw new ClientException(
-                    ErrorKind.LEASE_EXPIRED, clientName + " does not hold the lease on " + tree.getPath(inode));
+                    ErrorKind.LEASE_EXPIRED,
+                    clientName + " does not hold the lease on file "
+                            + tree.getInodes().getFileId(inode));
+        }
+        if (!lease.getUser().equals(user.getAccountingKey())) {
+            throw new ClientException(
+                    ErrorKind.ACCESS_DENIED,
+                    "Permission denied: the lease of " + clientName + " does not belong to user " + user.name());
         }
         return lease;
     }
 
     /** Like {@link #requireLease}, and refuses the client's other streams, unless their calls have {@code fileId} 0. */
-    Lease requireStreamLease(int inode, String clientName, long fileId) throws ClientException {
+    Lease requireStreamLease(User user, int inode, String clientName, long fileId) throws ClientException {
         Lease lease = leases.findLease(inode);
         long leaseStreamId = lease == null ? 0 : lease.getStreamId();
         if (inode != 0 && fileId != 0 && (StreamIds.isStreamId(fileId) ? fileId : 0) != leaseStreamId) {
@@ -134,7 +144,7 @@ public final class LeaseManager {
                     ErrorKind.LEASE_EXPIRED,
                     "Stream " + fileId + " of " + clientName + " does not hold the lease on its file");
         }
-        return requireLease(inode, clientName);
+        return requireLease(user, inode, clientName);
     }
 
     /** Fails if {@code file} is open, after starting to take it from a writer that is past the soft limit. */

@@ -178,7 +178,7 @@ public final class OpenFileCalls {
         if (file != 0 && outcome.detail() != 0 && hasLostLease(file, request, outcome)) {
             return createFencedReply(call, request, file, outcome);
         }
-        Lease lease = leaseManager.requireLease(file, request.clientName());
+        Lease lease = leaseManager.requireLease(call.getUser(), file, request.clientName());
         leaseManager.renewLeases(request.clientName());
         long blockId = blocks.getLastBlock(file);
         LocatedBlock lastBlock = null;

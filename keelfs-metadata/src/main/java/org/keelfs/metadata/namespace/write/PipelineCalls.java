@@ -24,6 +24,7 @@ import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.QuotaTable;
+import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
@@ -83,7 +84,7 @@ public final class PipelineCalls {
      */
     public @Nullable LocatedBlock addBlock(Call call, AddBlock request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
+        Lease lease = leaseManager.requireStreamLease(call.getUser(), file, request.clientName(), request.fileId());
         ClientProfile profile = ClientProfile.identifyWriter(lease.getClientName());
         // Without a stream id, what looks like a repeat can come from a stream that has lost its lease.
         // After a refused call, Go forgets its finished block.
@@ -98,21 +99,21 @@ public final class PipelineCalls {
             return null;
         }
         edits.appendCallEdit(call, planBlock(lease, previousLength, request.excludedNodes()));
-        return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
+        return locateOpenBlock(leaseManager.requireLease(call.getUser(), file, request.clientName()));
     }
 
     /** Adds the first block of a file that the running call has created. An {@code addBlock} of its writer returns the same block. */
-    LocatedBlock addFirstBlock(long fileId, String clientName) throws ClientException {
+    LocatedBlock addFirstBlock(User user, long fileId, String clientName) throws ClientException {
         int file = tree.findLinkedInode(fileId);
-        edits.appendServerEdit(planBlock(leaseManager.requireLease(file, clientName), 0, List.of()));
-        return locateOpenBlock(leaseManager.requireLease(file, clientName));
+        edits.appendServerEdit(planBlock(leaseManager.requireLease(user, file, clientName), 0, List.of()));
+        return locateOpenBlock(leaseManager.requireLease(user, file, clientName));
     }
 
     /** Returns the result of {@link #addFirstBlock} again, or null if the file has no such block, or no longer that writer. */
     @Nullable
-    LocatedBlock findFirstBlock(long fileId, String clientName) {
+    LocatedBlock findFirstBlock(User user, long fileId, String clientName) {
         try {
-            Lease lease = leaseManager.requireLease(tree.findLinkedInode(fileId), clientName);
+            Lease lease = leaseManager.requireLease(user, tree.findLinkedInode(fileId), clientName);
             return isRepeatedAddBlock(lease, null) ? locateOpenBlock(lease) : null;
         } catch (ClientException _) {
             return null;
@@ -143,7 +144,7 @@ public final class PipelineCalls {
                     excludedNodes.length == 0 && cluster.replicas().hasUnaccountedVolume()
                             ? ErrorKind.RETRIABLE
                             : ErrorKind.IO,
-                    "A block of " + tree.getPath(file) + " needs " + minReplicaCount
+                    "A block of file " + inodes.getFileId(file) + " needs " + minReplicaCount
                             + " storage nodes, but only " + members.length + " can take it, with "
                             + excludedNodes.length + " excluded by the client");
         }
@@ -159,17 +160,17 @@ public final class PipelineCalls {
     /** A writer that has lost the new block, which it never wrote, gets the error of a new call. */
     public LocatedBlock createReply(Call call, AddBlock request, CallOutcome outcome) throws ClientException {
         try {
-            return locateOpenBlock(requireWriterOfBlock(outcome.id(), request.clientName()));
+            return locateOpenBlock(requireWriterOfBlock(call.getUser(), outcome.id(), request.clientName()));
         } catch (ClientException blockError) {
             int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-            var _ = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
+            var _ = leaseManager.requireStreamLease(call.getUser(), file, request.clientName(), request.fileId());
             throw blockError;
         }
     }
 
     public Done abandonBlock(Call call, AbandonBlock request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
+        Lease lease = leaseManager.requireStreamLease(call.getUser(), file, request.clientName(), request.fileId());
         if (blocks.findWrittenFile(request.block().blockId()) == file) {
             checkBlockLength(lease, 0);
             cluster.placement()
@@ -184,8 +185,8 @@ public final class PipelineCalls {
 
     public LocatedBlock getAdditionalNodes(Call call, GetAdditionalNodes request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
-        Lease lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
+        leaseManager.requireStreamLease(call.getUser(), file, request.clientName(), request.fileId());
+        Lease lease = requireWriterOfBlock(call.getUser(), request.block().blockId(), request.clientName());
         checkNotFenced(request.block());
         checkIssued(request.block());
         Limits.checkRange(
@@ -213,21 +214,24 @@ public final class PipelineCalls {
     public LocatedBlock updateBlockForPipeline(Call call, UpdateBlockForPipeline request) throws ClientException {
         Lease lease;
         try {
-            lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
+            lease = requireWriterOfBlock(call.getUser(), request.block().blockId(), request.clientName());
             checkNotFenced(request.block());
         } catch (ClientException refusal) {
             return refuseRecovery(request, refusal);
         }
         IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lease.getInode());
         return createReply(
-                request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setIssueGeneration(edit)));
+                call,
+                request,
+                edits.appendCallEdit(call, NamespaceEdit.newBuilder().setIssueGeneration(edit)));
     }
 
     /** A writer that has lost the block, and so never committed the new stamp, gets the answer of a new call. */
-    public LocatedBlock createReply(UpdateBlockForPipeline request, CallOutcome outcome) throws ClientException {
+    public LocatedBlock createReply(Call call, UpdateBlockForPipeline request, CallOutcome outcome)
+            throws ClientException {
         Lease lease;
         try {
-            lease = requireWriterOfBlock(outcome.id(), request.clientName());
+            lease = requireWriterOfBlock(call.getUser(), outcome.id(), request.clientName());
         } catch (ClientException refusal) {
             return refuseRecovery(request, refusal);
         }
@@ -238,7 +242,7 @@ public final class PipelineCalls {
 
     public Done updatePipeline(Call call, UpdatePipeline request) throws ClientException {
         long blockId = request.oldBlock().blockId();
-        Lease lease = requireWriterOfBlock(blockId, request.clientName());
+        Lease lease = requireWriterOfBlock(call.getUser(), blockId, request.clientName());
         BlockVersion newBlock = request.newBlock();
         if (newBlock.blockId() != blockId
                 || newBlock.generation() <= blocks.getVersion(blockId).generation()) {
@@ -337,7 +341,7 @@ public final class PipelineCalls {
         return new LocatedBlock(request.block(), -1, List.of(), BlockTokenSource.NONE);
     }
 
-    private Lease requireWriterOfBlock(long blockId, String clientName) throws ClientException {
+    private Lease requireWriterOfBlock(User user, long blockId, String clientName) throws ClientException {
         int file = blocks.findWrittenFile(blockId);
         if (!tree.isWithin(file, DirectoryTree.ROOT)) {
             // A writer whose file was deleted gets the same error whether or not its replicas are gone yet.
@@ -346,7 +350,7 @@ public final class PipelineCalls {
                     deleted ? ErrorKind.FILE_NOT_FOUND : ErrorKind.IO,
                     "Block " + blockId + " is not the open block of any file");
         }
-        return leaseManager.requireLease(file, clientName);
+        return leaseManager.requireLease(user, file, clientName);
     }
 
     /** A stream learns each stamp before it commits it, so one that names an older stamp was fenced by a recovery. */

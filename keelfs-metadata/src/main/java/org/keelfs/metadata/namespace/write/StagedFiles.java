@@ -28,17 +28,18 @@ public record StagedFiles(
     public StagedObject createFile(Call call, StageObjectRequest request) throws ClientException {
         FileStatus status = openFiles.create(call, convertRequest(request));
         try {
-            return new StagedObject(status, pipelines.addFirstBlock(status.fileId(), request.getClientName()));
+            return new StagedObject(
+                    status, pipelines.addFirstBlock(call.getUser(), status.fileId(), request.getClientName()));
         } catch (ClientException _) {
             // The file exists, so the call has succeeded. The writer's own addBlock gets this error, or waits.
             return new StagedObject(status, null);
         }
     }
 
-    public StagedObject repeatResult(StageObjectRequest request, CallOutcome outcome) {
+    public StagedObject repeatResult(Call call, StageObjectRequest request, CallOutcome outcome) {
         return new StagedObject(
                 openFiles.createReply(convertRequest(request), outcome),
-                pipelines.findFirstBlock(outcome.id(), request.getClientName()));
+                pipelines.findFirstBlock(call.getUser(), outcome.id(), request.getClientName()));
     }
 
     /** Closes the file {@code fileId} unless it is closed already. Returns false while {@code call} is held for block reports. */
@@ -52,7 +53,10 @@ public record StagedFiles(
                 : new BlockVersion(
                         source.getLastBlockId(), source.getLastBlockGeneration(), source.getLastBlockLength());
         if (completions.tryClose(
-                file, new Complete("", fileId, source.getClientName(), lastBlock), support.edits()::appendServerEdit)) {
+                call.getUser(),
+                file,
+                new Complete("", fileId, source.getClientName(), lastBlock),
+                support.edits()::appendServerEdit)) {
             return true;
         }
         if (!completions.tryHoldCall(file, call, COMMIT_HOLD_TIMEOUT)) {
