@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,6 +92,31 @@ public final class AclTable {
                 .map(entry -> new AclEntry(
                         entry.getDefaultScope(), TYPES.get(entry.getType()), entry.getName(), entry.getAccess()))
                 .toList();
+    }
+
+    /** Returns the mode that the default entries among {@code entries} express, if there are any. */
+    public static OptionalInt findDefaultMode(List<AclEntry> entries) {
+        if (entries.isEmpty() || !entries.getLast().defaultScope()) {
+            return OptionalInt.empty();
+        }
+        int mode = 0;
+        // Entries are sorted by type, so a mask replaces the owning group's bits.
+        for (AclEntry entry : entries) {
+            if (entry.defaultScope() && entry.name().isEmpty()) {
+                int shift = switch (entry.type()) {
+                    case USER -> 6;
+                    case GROUP, MASK -> 3;
+                    case OTHER -> 0;
+                };
+                mode = (mode & ~(7 << shift)) | (entry.access() << shift);
+            }
+        }
+        return OptionalInt.of(mode);
+    }
+
+    /** Returns what a new directory inherits from a parent with {@code parentAcl}. */
+    static List<AclEntry> computeDirectoryAcl(List<AclEntry> parentAcl) {
+        return computeInheritedLists(parentAcl).directoryEntries();
     }
 
     public List<AclEntry> getAcl(int inode) {

@@ -51,6 +51,7 @@ public final class NamespaceState implements DurableState {
     private final TreeEdits treeEdits;
     private final FileEdits fileEdits;
     private final StoredObjects storedObjects;
+    private final ImplicitDirectories implicitDirectories;
     private final ObjectEdits objectEdits;
     private final S3Registry s3Registry;
     private final StampCounter stamps;
@@ -80,8 +81,10 @@ public final class NamespaceState implements DurableState {
         snapshotEdits = new DirectorySnapshotEdits(tree, fileBlocks, acls, snapshots, retention);
         treeEdits = new TreeEdits(tree, fileBlocks, ownerships, leases, acls, quotas, retention);
         fileEdits = new FileEdits(tree, fileBlocks, leases, treeEdits);
-        storedObjects = new StoredObjects(tree.getInodes(), fileBlocks, quotas);
-        objectEdits = new ObjectEdits(tree, fileBlocks, acls, treeEdits, storedObjects);
+        storedObjects = new StoredObjects(tree.getInodes(), fileBlocks);
+        implicitDirectories = new ImplicitDirectories(tree.getInodes(), acls, ownerships, quotas, storedObjects);
+        objectEdits =
+                new ObjectEdits(tree, fileBlocks, acls, ownerships, treeEdits, storedObjects, implicitDirectories);
         s3Registry = new S3Registry(memory);
         stamps = blocks.getStampCounter();
         schedules = new ScheduleTable(undoLog);
@@ -265,6 +268,10 @@ public final class NamespaceState implements DurableState {
 
     public StoredObjects getStoredObjects() {
         return storedObjects;
+    }
+
+    public ImplicitDirectories getImplicitDirectories() {
+        return implicitDirectories;
     }
 
     public S3Registry getS3Registry() {

@@ -1,6 +1,10 @@
 package org.keelfs.metadata.namespace;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.namespace.proto.CommitObjectEdit;
 import org.keelfs.metadata.namespace.proto.CompactObjectEdit;
 import org.keelfs.metadata.namespace.proto.MarkDirectoryEdit;
@@ -11,6 +15,7 @@ import org.keelfs.metadata.namespace.proto.StartUploadEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.Usage;
+import org.keelfs.metadata.s3.proto.ObjectAttributes;
 
 /** Applies the edits of S3 uploads. */
 final class ObjectEdits {
@@ -20,8 +25,19 @@ final class ObjectEdits {
     private final AclTable acls;
     private final TreeEdits treeEdits;
     private final StoredObjects objects;
+    private final OwnershipTable ownerships;
+    private final ImplicitDirectories implicitDirectories;
 
-    ObjectEdits(DirectoryTree tree, FileBlocks blocks, AclTable acls, TreeEdits treeEdits, StoredObjects objects) {
+    ObjectEdits(
+            DirectoryTree tree,
+            FileBlocks blocks,
+            AclTable acls,
+            OwnershipTable ownerships,
+            TreeEdits treeEdits,
+            StoredObjects objects,
+            ImplicitDirectories implicitDirectories) {
+        this.ownerships = ownerships;
+        this.implicitDirectories = implicitDirectories;
         this.tree = tree;
         this.inodes = tree.getInodes();
         this.blocks = blocks;
@@ -37,7 +53,7 @@ final class ObjectEdits {
             acls.setAcl(directory, List.of());
         }
         if (edit.hasAttributes()) {
-            objects.storeAttributes(directory, edit.getAttributes());
+            storeDirectory(directory, edit.getAttributes(), /* hashesValues= */ false);
         }
     }
 
@@ -46,15 +62,28 @@ final class ObjectEdits {
         int inode = edit.getReplacedInode() != 0
                 ? replaceFile(edit, timeMillis)
                 : treeEdits.createPath(edit.getPath(), !isFile, timeMillis);
-        for (int directory = inodes.getParent(inode);
+        IntList newDirectories = new IntArrayList();
+        for (int directory = isFile ? inodes.getParent(inode) : inode;
                 directory != edit.getPath().getParent();
                 directory = inodes.getParent(directory)) {
-            objects.storeAttributes(directory, null);
+            newDirectories.add(directory);
+        }
+        if (edit.getInheritsAccess()) {
+            List<AclEntry> acl = implicitDirectories.getNewAcl(edit.getPath().getParent());
+            newDirectories.forEach(directory -> setAccess(directory, inodes.getPermission(directory), acl));
+        }
+        // The order decides which cells of the attribute table they take.
+        for (int directory : newDirectories) {
+            if (directory != inode) {
+                storeDirectory(directory, null, edit.getInheritsAccess());
+            }
         }
         if (isFile) {
             moveSources(edit.getSourcesList(), inode, timeMillis);
+            objects.storeAttributes(inode, edit.getAttributes());
+        } else {
+            storeDirectory(inode, edit.getAttributes(), edit.getInheritsAccess());
         }
-        objects.storeAttributes(inode, edit.getAttributes());
         if (edit.hasCompactionDelayMillis()) {
             objects.setCompactionTime(inode, Math.max(1, timeMillis + edit.getCompactionDelayMillis()));
         }
@@ -75,20 +104,39 @@ final class ObjectEdits {
     }
 
     void markDirectory(MarkDirectoryEdit edit) {
-        objects.storeAttributes(edit.getInode(), edit.hasAttributes() ? edit.getAttributes() : null);
+        objects.storeValue(
+                edit.getInode(),
+                edit.hasAttributes() ? edit.getAttributes() : null,
+                implicitDirectories.computeFingerprint(
+                        edit.getInode(), edit.getHashesValues(), /* isDeletedKey= */ true));
+    }
+
+    private void storeDirectory(int directory, @Nullable ObjectAttributes attributes, boolean hashesValues) {
+        objects.storeValue(
+                directory,
+                attributes,
+                implicitDirectories.computeFingerprint(directory, hashesValues, /* isDeletedKey= */ false));
+    }
+
+    private void setAccess(int inode, int permission, List<AclEntry> acl) {
+        treeEdits.setAttributes(SetAttributesEdit.newBuilder()
+                .setInode(inode)
+                .setPermission(permission)
+                .setAcl(AclTable.encodeAcl(acl))
+                .build());
     }
 
     /** An S3 request has no mode or umask, so the new file keeps the owner, group, mode and ACL of the replaced one. */
     private int replaceFile(CommitObjectEdit edit, long timeMillis) {
         int replaced = edit.getReplacedInode();
         int ownershipId = inodes.getOwnershipId(replaced);
-        SetAttributesEdit.Builder access = SetAttributesEdit.newBuilder()
-                .setPermission(inodes.getPermission(replaced))
-                .setAcl(AclTable.encodeAcl(acls.getAcl(replaced)));
+        int permission = inodes.getPermission(replaced) & ~edit.getRemovedPermission();
+        List<AclEntry> acl = acls.getAcl(replaced);
         treeEdits.deleteInode(replaced, timeMillis);
         int file = treeEdits.createPath(edit.getPath(), /* endsInDirectory= */ false, timeMillis);
         inodes.setOwnershipId(file, ownershipId);
-        treeEdits.setAttributes(access.setInode(file).build());
+        ownerships.markUsed(ownershipId);
+        setAccess(file, permission, acl);
         return file;
     }
 

@@ -4,7 +4,6 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.metadata.api.Quota;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -23,30 +22,10 @@ public final class StoredObjects {
     /** The MD5 of no bytes. */
     private static final String EMPTY_ETAG = "d41d8cd98f00b204e9800998ecf8427e";
 
-    /** What the removal of a directory would lose. */
-    private record DirectorySettings(int ownershipId, int permission, int aclId, Quota quota, int attributeCount) {
-        /** Never 0, which is the fingerprint of an inode without a stored value. */
-        long computeFingerprint() {
-            return Hashing.murmur3_128()
-                            .newHasher()
-                            .putInt(ownershipId)
-                            .putInt(permission)
-                            .putInt(aclId)
-                            .putLong(quota.nameCount())
-                            .putLong(quota.spaceBytes())
-                            .putInt(attributeCount)
-                            .hash()
-                            .asLong()
-                    | 1;
-        }
-    }
-
     private final InodeTable inodes;
     private final FileBlocks blocks;
-    private final QuotaTable quotas;
 
-    StoredObjects(InodeTable inodes, FileBlocks blocks, QuotaTable quotas) {
-        this.quotas = quotas;
+    StoredObjects(InodeTable inodes, FileBlocks blocks) {
         this.inodes = inodes;
         this.blocks = blocks;
     }
@@ -107,26 +86,19 @@ public final class StoredObjects {
         return readValue(inode).hasAttributes();
     }
 
-    /**
-     * Returns whether {@code directory} is only a prefix of keys, and so goes with the last of them. That holds if it has no
-     * settings of its own, or if an upload has created it or S3 has deleted its key, and its settings have not changed since.
-     */
-    public boolean isImplicitDirectory(int directory) {
-        StoredObject stored = readValue(directory);
-        DirectorySettings settings = getSettings(directory);
-        return !stored.hasAttributes()
-                && !inodes.isSnapshotRoot(directory)
-                && (stored.getFingerprint() == settings.computeFingerprint()
-                        || settings.equals(getAccessSettings(inodes.getParent(directory), Quota.NONE, 0)));
+    /** Returns 0 for an inode without a stored value. */
+    long getFingerprint(int inode) {
+        return readValue(inode).getFingerprint();
     }
 
-    /** Stores {@code attributes} for the inode as it is now. Null marks a directory as implicit. */
-    void storeAttributes(int inode, @Nullable ObjectAttributes attributes) {
-        StoredObject.Builder stored = StoredObject.newBuilder()
-                .setFingerprint(
-                        inodes.isDirectory(inode)
-                                ? getSettings(inode).computeFingerprint()
-                                : hashContents(inode).asLong());
+    /** Stores {@code attributes} for the file as it is now. */
+    void storeAttributes(int file, ObjectAttributes attributes) {
+        storeValue(file, attributes, hashContents(file).asLong());
+    }
+
+    /** A directory without {@code attributes} is implicit; see {@link ImplicitDirectories}. */
+    void storeValue(int inode, @Nullable ObjectAttributes attributes, long fingerprint) {
+        StoredObject.Builder stored = StoredObject.newBuilder().setFingerprint(fingerprint);
         if (attributes != null) {
             stored.setAttributes(attributes);
         }
@@ -149,22 +121,6 @@ public final class StoredObjects {
                                 ? 0
                                 : blocks.getVersion(lastBlockId).generation())
                 .hash();
-    }
-
-    private DirectorySettings getSettings(int directory) {
-        return getAccessSettings(
-                directory,
-                quotas.getQuota(directory),
-                inodes.countXAttrs(directory) - (hasHiddenAttribute(directory) ? 1 : 0));
-    }
-
-    private DirectorySettings getAccessSettings(int directory, Quota quota, int attributeCount) {
-        return new DirectorySettings(
-                inodes.getOwnershipId(directory),
-                inodes.getPermission(directory),
-                inodes.getAclId(directory),
-                quota,
-                attributeCount);
     }
 
     private StoredObject readValue(int inode) {

@@ -178,10 +178,14 @@ abstract class NamespaceFixture {
     }
 
     void addBucket(String directory) {
+        addBucket("data", directory);
+    }
+
+    void addBucket(String name, String directory) {
         new MemoryLog()
                 .append(EditRecord.newBuilder()
                         .setS3Registry(S3RegistryEdit.newBuilder()
-                                .setBucket(Bucket.newBuilder().setName("data").setDirectory(directory))));
+                                .setBucket(Bucket.newBuilder().setName(name).setDirectory(directory))));
     }
 
     BlockVersion addBlock(String path, BlockVersion previous) {

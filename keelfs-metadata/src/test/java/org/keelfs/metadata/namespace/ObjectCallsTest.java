@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -50,6 +51,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.StagedObject;
 import org.keelfs.metadata.namespace.object.ObjectPaths;
+import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.DeleteObjectRequest;
 import org.keelfs.metadata.s3.proto.ListObjectsRequest;
@@ -353,6 +355,119 @@ class ObjectCallsTest extends NamespaceFixture {
     }
 
     @Test
+    void matchesNoETagOfAnOpenFileAndDeletesNoSuchFile() {
+        writeFile("/data/open", 10);
+        call(new Append("/data/open", WRITER, true));
+
+        assertRefused(
+                ErrorKind.PRECONDITION_FAILED,
+                new CommitObject(withIfMatch(stageObject("open", 1).build(), getETag("open"))));
+        assertRefused(ErrorKind.ALREADY_BEING_CREATED, createDelete("open"));
+    }
+
+    @Test
+    void deletesNoDirectoryOfAnotherBucket() {
+        makeDirectory("/data/inner", 0777);
+        addBucket("inner", "/data/inner");
+
+        assertRefused(ErrorKind.ACCESS_DENIED, createDelete("inner/"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/b/key", "a/b/"})
+    void givesNewDirectoriesTheStickyBitAndTheAclOfTheirAncestor(String key) {
+        makeDirectory("/data/project", 01750);
+        changeAcl("/data/project", ChangeAcl.Operation.MODIFY_ENTRIES, false, "eve");
+        var expectedAcl = call(new GetAclStatus("/data/project"));
+
+        call(new CommitObject(
+                (key.endsWith("/") ? createCommit("project/" + key) : stageObject("project/" + key, 1)).build()));
+        failOver();
+
+        assertThat(call(new GetAclStatus("/data/project/a"))).isEqualTo(expectedAcl);
+        assertThat(call(new GetAclStatus("/data/project/a/b"))).isEqualTo(expectedAcl);
+        call(createDelete("project/" + key));
+        assertThat(listKeys("", "")).containsExactly("project/");
+    }
+
+    @Test
+    void grantsNoMaskToTheGroupOfANewDirectoryBeforeFinalization() {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(FeatureVersion.V4);
+        makeDirectory("/data/project", 0750);
+        changeAcl("/data/project", ChangeAcl.Operation.MODIFY_ENTRIES, false, "eve");
+
+        putObject("project/a/key", 1);
+        putObject("plain/key", 1);
+
+        assertThat(getStatus("/data/project/a").permission()).isEqualTo(0750);
+        assertThat(listKeys("plain", "")).containsExactly("plain/key");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureVersion.V4, FeatureVersion.V5})
+    void keepsADirectoryWhoseChangedAclHasTheIdOfItsFirstOne(int version) {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(version);
+        makeDirectory("/data/lab", 0770);
+        changeAcl("/data/lab", ChangeAcl.Operation.MODIFY_ENTRIES, true, "eve");
+        putObject("lab/study/key", 1);
+        call(new SetPermission("/data/lab/study/key", 0600));
+        changeAcl("/data/lab/study", ChangeAcl.Operation.REMOVE_ENTRIES, false, "eve");
+        changeAcl("/data/lab/study", ChangeAcl.Operation.REMOVE_ENTRIES, true, "eve");
+
+        call(createDelete("lab/study/key"));
+
+        assertThat(exists("/data/lab/study")).isTrue();
+    }
+
+    @Test
+    void keepsAPrivateDirectoryOfAnUploadAfterItsParentIsOpenedOrItIsMoved() {
+        makeDirectory("/data/lab", 0700);
+        putObject("lab/first/key", 1);
+        putObject("lab/second/key", 1);
+        call(new Rename("/data/lab/second", "/data/second"));
+        call(new SetPermission("/data/lab", 0755));
+
+        call(createDelete("lab/first/key"));
+        call(createDelete("second/key"));
+
+        assertThat(listKeys("", "")).contains("lab/first/", "second/");
+    }
+
+    @Test
+    void keepsAPrivateObjectFromOtherUsers() {
+        putObject("replaced", 1);
+        for (String key : List.of("new", "replaced")) {
+            CommitObjectRequest.Builder request = stageObject(key, 1);
+            request.getAttributesBuilder()
+                    .addHeadersBuilder()
+                    .setName("x-amz-acl")
+                    .setValue("private");
+            call(new CommitObject(request.build()));
+
+            assertThat(getStatus("/data/" + key).permission()).isEqualTo(0600);
+        }
+    }
+
+    @Test
+    void marksTheOwnershipOfAReplacedFileForTheCollector() {
+        putObject("key", 1);
+        call(new SetPermission("/data/key", 0666));
+        user = "bob";
+        CommitObject commit = new CommitObject(stageObject("key", 1).build());
+        OwnershipTable ownerships = image.namespace().getOwnerships();
+        ownerships.clearMarks();
+
+        call(commit);
+
+        InodeTable inodes = image.namespace().getInodes();
+        assertThat(ownerships.findUnmarkedIds(100))
+                .doesNotContain(inodes.getOwnershipId(
+                        inodes.findInode(getStatus("/data/key").fileId())));
+    }
+
+    @Test
     void refusesADelayedDeleteOfAnEarlierVersion() {
         putObject("key", 10);
         DeleteObject delayedDelete = createDeleteByFileId("key");
@@ -544,6 +659,10 @@ class ObjectCallsTest extends NamespaceFixture {
                 .setName(upload)
                 .addAllSourceFileIds(parts.stream().map(ObjectStatus::getFileId).toList())
                 .build());
+    }
+
+    private void changeAcl(String path, ChangeAcl.Operation operation, boolean defaultScope, String userName) {
+        call(new ChangeAcl(path, operation, List.of(new AclEntry(defaultScope, AclEntry.Type.USER, userName, 7))));
     }
 
     private CommitObjectRequest.Builder stageObject(String key, long length) {

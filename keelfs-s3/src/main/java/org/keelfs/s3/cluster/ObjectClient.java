@@ -206,8 +206,9 @@ public final class ObjectClient {
         OpenObjectRequest lookup =
                 OpenObjectRequest.newBuilder().setName(name).setIdOnly(true).build();
         while (true) {
+            long fileId = 0;
             try {
-                long fileId = openObject(lookup).status().getFileId();
+                fileId = openObject(lookup).status().getFileId();
                 connection.checkOpen();
                 var _ = sendRequest(
                         server::deleteObject,
@@ -221,7 +222,8 @@ public final class ObjectClient {
                 if (e.getError() == S3Error.NO_SUCH_KEY) {
                     return;
                 }
-                if (e.getError() != S3Error.OPERATION_ABORTED) {
+                // The lookup has this error for an open file, and the delete for one that has changed since.
+                if (e.getError() != S3Error.OPERATION_ABORTED || fileId == 0) {
                     throw e;
                 }
             }

@@ -20,6 +20,10 @@ final class ObjectDeletes {
     private static final int MAX_KEY_COUNT = 1000;
     private static final Set<String> SUPPORTED_FIELDS = Set.of("Key", "ETag");
 
+    /** The errors that concern one key, and not the rest of its batch. */
+    private static final Set<S3Error> KEY_ERRORS =
+            Set.of(S3Error.ACCESS_DENIED, S3Error.PRECONDITION_FAILED, S3Error.OPERATION_ABORTED);
+
     private ObjectDeletes() {}
 
     static void deleteObject(Exchange exchange) throws IOException {
@@ -54,7 +58,7 @@ final class ObjectDeletes {
                     xml.beginElement("Deleted").addField("Key", key).endElement();
                 }
             } catch (S3Exception e) {
-                if (e.getError() != S3Error.ACCESS_DENIED && e.getError() != S3Error.PRECONDITION_FAILED) {
+                if (!KEY_ERRORS.contains(e.getError())) {
                     throw e;
                 }
                 xml.beginElement("Error")

@@ -85,7 +85,7 @@ final class ObjectWrites {
             ObjectAttributes stored = source.getStatus().getAttributes();
             ObjectAttributes.Builder attributes = replacesHeaders
                     ? ObjectHeaders.parseAttributes(request)
-                    : ObjectAttributes.newBuilder().addAllHeaders(stored.getHeadersList());
+                    : ObjectHeaders.copyAttributes(request, stored);
             ObjectWriter writer = new ObjectWriter(
                     exchange.client(),
                     exchange.connection(),
@@ -119,12 +119,10 @@ final class ObjectWrites {
         }
     }
 
-    /** Returns the ETag of {@code source} if the copy replaces that same file, through any bucket, and otherwise an empty string. */
+    /** Returns the ETag of {@code source} if the copy replaces that same file, and otherwise an empty string. */
     private static String getCopiedETag(Exchange exchange, ObjectName sourceName, ObjectReader source)
             throws IOException {
-        ObjectName targetName = exchange.getName();
-        String targetPath = ObjectPaths.joinPath(targetName.getDirectory(), targetName.getKey());
-        return targetPath.equals(ObjectPaths.joinPath(sourceName.getDirectory(), sourceName.getKey()))
+        return sourceName.equals(exchange.getName())
                 ? source.getStatus().getAttributes().getEtag()
                 : "";
     }
@@ -132,20 +130,32 @@ final class ObjectWrites {
     private static ObjectName parseSource(Exchange exchange) throws IOException {
         String header = exchange.request().getHeader(COPY_SOURCE);
         S3Error.NOT_IMPLEMENTED.require(!header.contains("?versionId="), "KeelFS does not implement versions");
-        String path = UriEncoding.decodeText(new String(header.getBytes(ISO_8859_1), UTF_8));
+        // Go's clients encode a space as a plus sign, and all clients a plus sign as %2B.
+        String path = UriEncoding.decodeText(new String(header.getBytes(ISO_8859_1), UTF_8).replace('+', ' '));
         String[] names = (path.startsWith("/") ? path.substring(1) : path).split("/", 2);
         S3Error.INVALID_ARGUMENT.require(
                 names.length == 2 && !names[1].isEmpty(), COPY_SOURCE + " must be BUCKET/KEY, got '" + header + "'");
-        return ObjectName.newBuilder()
+        ObjectName source = ObjectName.newBuilder()
                 .setDirectory(exchange.registry().fetchDirectory(names[0]))
                 .setKey(names[1])
                 .build();
+        ObjectName target = exchange.getName();
+        // A client cannot know that the two names are one file, and completes a move by deleting the source.
+        S3Error.INVALID_REQUEST.require(
+                source.equals(target)
+                        || !ObjectPaths.joinPath(source.getDirectory(), source.getKey())
+                                .equals(ObjectPaths.joinPath(target.getDirectory(), target.getKey())),
+                "The source " + path + " is the target's own file, in another bucket");
+        return source;
     }
 
     private static ObjectReader openSource(Exchange exchange, ObjectName name, RequestedRange range)
             throws IOException {
         var _ = exchange.readDocument(/* checksumsBody= */ false);
         ObjectReader source = new ObjectReader(exchange.client(), name, range.offset(), range.maxLength());
+        S3Error.OPERATION_ABORTED.require(
+                !source.getStatus().getOpenForWriting(),
+                "The source " + name.getKey() + " is open for writing, so a copy could lack bytes that are saved");
         S3Error.PRECONDITION_FAILED.require(
                 ReadConditions.checkModified(exchange.request(), COPY_SOURCE + "-", source.getStatus()),
                 "The source has that ETag, or was not modified later");

@@ -157,8 +157,9 @@ public final class SignatureVerifier {
                         "The credential must be KEY/DATE/REGION/s3/aws4_request, with the request's date");
         Set<String> signedNames = new LinkedHashSet<>(Splitter.on(';').splitToList(claim.signedHeaders()));
         for (String name : request.headers().keySet()) {
-            boolean needsSignature =
-                    name.equals("host") || (name.startsWith(S3Request.AMZ_PREFIX) && !name.equals(PAYLOAD_HASH_HEADER));
+            boolean needsSignature = name.equals(PAYLOAD_HASH_HEADER)
+                    ? replacesSignedHash(request)
+                    : name.equals("host") || name.startsWith(S3Request.AMZ_PREFIX);
             if (needsSignature && !signedNames.contains(name)) {
                 throw new S3Exception(S3Error.ACCESS_DENIED, "The header " + name + " is not signed");
             }
@@ -173,6 +174,15 @@ public final class SignatureVerifier {
                 new SignatureChain(credential.getSigningKey().toByteArray(), claim.time(), scope.group(2));
         signatures.verifyHead(createCanonicalRequest(request, signedNames, claim), claim.signature());
         return new Caller(credential.getUser(), signatures);
+    }
+
+    /** Returns whether the payload hash header would take the place of another hash in the signed query. */
+    private static boolean replacesSignedHash(S3Request request) {
+        return request.parameters().entrySet().stream()
+                .filter(parameter -> parameter.getKey().equalsIgnoreCase(PAYLOAD_HASH_HEADER))
+                .map(Map.Entry::getValue)
+                .anyMatch(
+                        hash -> !hash.equals(UNSIGNED_PAYLOAD) && !hash.equals(request.getHeader(PAYLOAD_HASH_HEADER)));
     }
 
     private static String createCanonicalRequest(S3Request request, Set<String> signedNames, Claim claim)

@@ -57,6 +57,7 @@ import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.S3Operations;
 import org.keelfs.metadata.namespace.object.ObjectPaths;
 import org.keelfs.metadata.s3.proto.AccessKey;
+import org.keelfs.metadata.s3.proto.Bucket;
 import org.keelfs.metadata.s3.proto.S3RegistryEdit;
 import org.keelfs.s3.S3Gateway;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -332,6 +333,80 @@ class S3GatewayIT {
 
         secondS3.completeMultipartUpload(createCompletion(key, uploadId, copyOwnPart(key, uploadId)));
         assertThat(readFile(key)).hasSize(11);
+    }
+
+    @Test
+    void movesNoFileThatIsOpenForWriting() throws IOException {
+        var _ = putObject("open/closed", new byte[1]);
+        try (FSDataOutputStream output = fileSystem.create(new Path("/data/open/file"))) {
+            output.write(1);
+            output.hsync();
+
+            assertRefused("OperationAborted", () -> copyObject(BUCKET, "open/file", BUCKET, "open/copy"));
+            assertRefused(
+                    "OperationAborted",
+                    () -> s3.deleteObject(delete -> delete.bucket(BUCKET).key("open/file")));
+            assertThat(deleteObjects(listKeys("open/")).errors())
+                    .extracting(error -> error.code())
+                    .containsExactly("OperationAborted");
+        }
+        assertThat(listKeys("open/")).containsExactly("open/file");
+    }
+
+    @Test
+    void copiesNoFileOntoItselfThroughAnotherBucket() throws IOException {
+        var _ = putObject("inner/key", new byte[1]);
+        S3RegistryEdit addition = S3RegistryEdit.newBuilder()
+                .setBucket(Bucket.newBuilder().setName("inner").setDirectory("/data/inner"))
+                .build();
+        cluster.getAdminClient().call(S3Operations.CHANGE, addition, "");
+        String uploadId = s3.createMultipartUpload(
+                        create -> create.bucket("inner").key("key"))
+                .uploadId();
+
+        assertRefused("InvalidRequest", () -> copyObject(BUCKET, "inner/key", "inner", "key"));
+        assertRefused(
+                "InvalidRequest",
+                () -> s3.uploadPartCopy(copy -> copy.sourceBucket(BUCKET)
+                        .sourceKey("inner/key")
+                        .destinationBucket("inner")
+                        .destinationKey("key")
+                        .uploadId(uploadId)
+                        .partNumber(1)));
+    }
+
+    @Test
+    void decodesAPlusInACopySourceAsASpace() throws Exception {
+        var _ = putObject("plus/a b", new byte[] {1});
+        var _ = putObject("plus/a+b", new byte[] {2});
+
+        sendPut(presignPut("plus/space", Map.of("x-amz-copy-source", "data/plus/a+b")), "");
+        copyObject(BUCKET, "plus/a+b", BUCKET, "plus/plus");
+
+        assertThat(readFile("plus/space")).containsExactly(1);
+        assertThat(readFile("plus/plus")).containsExactly(2);
+    }
+
+    @Test
+    void letsNoUnsignedHeaderReplaceTheSignedPayloadHash() throws Exception {
+        URI url = presignPut("hashed", Map.of("x-amz-content-sha256", DigestUtils.sha256Hex("text")));
+
+        assertThat(sendRequest(HttpRequest.newBuilder(url)
+                        .header("x-amz-content-sha256", "UNSIGNED-PAYLOAD")
+                        .PUT(HttpRequest.BodyPublishers.ofString("other"))))
+                .contains("AccessDenied");
+        assertThat(sendPut(url, "other")).contains("XAmzContentSHA256Mismatch");
+        assertThat(sendPut(url)).isEmpty();
+    }
+
+    @Test
+    void makesAnObjectPrivateOnRequestButNotItsCopy() throws IOException {
+        s3.putObject(put -> put.bucket(BUCKET).key("acl/private").acl(ObjectCannedACL.PRIVATE), RequestBody.empty());
+        copyObject(BUCKET, "acl/private", BUCKET, "acl/copy");
+
+        assertThat(fileSystem.listStatus(new Path("/data/acl")))
+                .extracting(status -> status.getPermission().toOctal())
+                .containsExactly((short) 644, (short) 600);
     }
 
     @Test
@@ -694,6 +769,20 @@ class S3GatewayIT {
                 .eTag();
     }
 
+    private void copyObject(String sourceBucket, String sourceKey, String targetBucket, String targetKey) {
+        s3.copyObject(copy -> copy.sourceBucket(sourceBucket)
+                .sourceKey(sourceKey)
+                .destinationBucket(targetBucket)
+                .destinationKey(targetKey));
+    }
+
+    private DeleteObjectsResponse deleteObjects(List<String> keys) {
+        return s3.deleteObjects(delete -> delete.bucket(BUCKET)
+                .delete(list -> list.objects(keys.stream()
+                        .map(key -> ObjectIdentifier.builder().key(key).build())
+                        .toList())));
+    }
+
     private byte[] getRange(String key, String range) {
         return s3.getObjectAsBytes(get -> get.bucket(BUCKET).key(key).range(range))
                 .asByteArray();
@@ -773,6 +862,14 @@ class S3GatewayIT {
     }
 
     private URI presignPut(String key, Duration validity) {
+        return presignPut(key, validity, Map.of());
+    }
+
+    private URI presignPut(String key, Map<String, String> parameters) {
+        return presignPut(key, Duration.ofMinutes(10), parameters);
+    }
+
+    private URI presignPut(String key, Duration validity, Map<String, String> parameters) {
         try (S3Presigner presigner = S3Presigner.builder()
                 .endpointOverride(endpoint)
                 .region(Region.EU_WEST_1)
@@ -780,7 +877,10 @@ class S3GatewayIT {
                 .build()) {
             return URI.create(presigner
                     .presignPutObject(presign -> presign.signatureDuration(validity)
-                            .putObjectRequest(put -> put.bucket(BUCKET).key(key)))
+                            .putObjectRequest(put -> put.bucket(BUCKET)
+                                    .key(key)
+                                    .overrideConfiguration(
+                                            options -> parameters.forEach(options::putRawQueryParameter))))
                     .url()
                     .toString());
         }
@@ -798,7 +898,11 @@ class S3GatewayIT {
     }
 
     private static String sendPut(URI url) throws Exception {
-        return sendRequest(HttpRequest.newBuilder(url).PUT(HttpRequest.BodyPublishers.ofString("text")));
+        return sendPut(url, "text");
+    }
+
+    private static String sendPut(URI url, String body) throws Exception {
+        return sendRequest(HttpRequest.newBuilder(url).PUT(HttpRequest.BodyPublishers.ofString(body)));
     }
 
     private static String sendRequest(HttpRequest.Builder request) throws Exception {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
@@ -37,26 +36,6 @@ final class AclEditor {
         accessEntries.put(accessEntries.isEmpty() ? OWNING_GROUP : MASK, (mode >> 3) & 7);
         accessEntries.put(OWNER, (mode >> 6) & 7);
         accessEntries.put(OTHERS, mode & 7);
-    }
-
-    /** Returns the mode that the default entries among {@code entries} express, if there are any. */
-    static OptionalInt findDefaultMode(List<AclEntry> entries) {
-        if (entries.isEmpty() || !entries.getLast().defaultScope()) {
-            return OptionalInt.empty();
-        }
-        int mode = 0;
-        // Entries are sorted by type, so a mask replaces the owning group's bits.
-        for (AclEntry entry : entries) {
-            if (entry.defaultScope() && entry.name().isEmpty()) {
-                int shift = switch (entry.type()) {
-                    case USER -> 6;
-                    case GROUP, MASK -> 3;
-                    case OTHER -> 0;
-                };
-                mode = (mode & ~(7 << shift)) | (entry.access() << shift);
-            }
-        }
-        return OptionalInt.of(mode);
     }
 
     void applyChange(Operation operation, List<AclEntry> entries) throws ClientException {

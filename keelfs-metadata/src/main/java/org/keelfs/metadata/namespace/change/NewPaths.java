@@ -7,6 +7,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.AclTable;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.Ownership;
@@ -20,6 +21,7 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 /** The checks that {@code mkdirs} and {@code create} share. */
 public final class NewPaths {
     private static final int OWNER_WRITE_EXECUTE = 0300;
+    private static final int OBJECT_UMASK = 022;
 
     private final NamespaceState state;
     private final InodeTable inodes;
@@ -56,13 +58,22 @@ public final class NewPaths {
                 getNewMode(parent, toAncestorMode(request.permission()), request.unmaskedPermission()));
     }
 
+    /** Plans a file of {@code fileMode}, or without one a directory, for S3. Every new directory gets {@code directoryMode}. */
+    public NewPath planObject(User user, ResolvedPath path, OptionalInt fileMode, int directoryMode)
+            throws ClientException {
+        int mode = fileMode.isEmpty()
+                ? directoryMode
+                : getNewMode(path.getExistingAncestor(), fileMode.getAsInt() & ~OBJECT_UMASK, fileMode.getAsInt());
+        return planPath(user, path, mode, directoryMode);
+    }
+
     private static int toAncestorMode(int mode) {
         return (mode & 0777) | OWNER_WRITE_EXECUTE;
     }
 
     /** A default ACL of {@code parent} replaces the client's umask. */
     private int getNewMode(int parent, int maskedMode, int unmaskedMode) {
-        OptionalInt defaultMode = AclEditor.findDefaultMode(state.getAcls().getAcl(parent));
+        OptionalInt defaultMode = AclTable.findDefaultMode(state.getAcls().getAcl(parent));
         return (defaultMode.isPresent() ? unmaskedMode & (defaultMode.getAsInt() | ~0777) : maskedMode)
                 & Limits.PERMISSION_MASK;
     }

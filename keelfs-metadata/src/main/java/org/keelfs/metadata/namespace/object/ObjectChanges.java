@@ -8,11 +8,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.CheckUpload;
 import org.keelfs.metadata.api.ClientRequest.CommitObject;
-import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ClientRequest.DeleteObject;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ClientRequest.StageObject;
@@ -45,11 +46,16 @@ import org.keelfs.metadata.namespace.write.StagedFiles;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
 import org.keelfs.metadata.s3.proto.ObjectCondition;
+import org.keelfs.metadata.s3.proto.ObjectHeader;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.UploadTarget;
 
 /** Starts, commits and aborts uploads, and deletes objects, with the permissions and quotas of the same change through HDFS. */
 public final class ObjectChanges {
+    /** With this header, only the owner has access to a new object. */
+    public static final ObjectHeader PRIVATE_ACL =
+            ObjectHeader.newBuilder().setName("x-amz-acl").setValue("private").build();
+
     private static final int MAX_KEY_BYTES = 1024;
 
     /** The longest name, and a hidden attribute without the caller's part. They share one table. */
@@ -189,9 +195,7 @@ public final class ObjectChanges {
         } else if (path.getInode() != 0) {
             edit.getMarkDirectoryBuilder().setInode(path.getInode()).setAttributes(request.getAttributes());
         } else {
-            edit.getCommitObjectBuilder()
-                    .setPath(newPaths.planDirectory(user, path, new Mkdirs(path.text(), 0755, 0777, true)))
-                    .setAttributes(request.getAttributes());
+            edit.setCommitObject(planPath(user, path, OptionalInt.empty()).setAttributes(request.getAttributes()));
         }
         return edits.appendCallEdit(call, edit).value();
     }
@@ -220,6 +224,11 @@ public final class ObjectChanges {
                         "The object " + name.getKey() + " was replaced during the delete");
             }
             checkETag(delete.request().getCondition(), inode, name);
+            paths.checkClosed(inode, name);
+            if (inodes.isDirectory(inode) && isBucketDirectory(inode)) {
+                throw new ClientException(
+                        ErrorKind.ACCESS_DENIED, "The key " + name.getKey() + " is the directory of another bucket");
+            }
             if (inodes.isDirectory(inode) && inodes.getChildCount(inode) > 0) {
                 permissions.checkAccess(user, inode, WRITE);
                 if (inodes.isSnapshotRoot(inode)) {
@@ -228,7 +237,7 @@ public final class ObjectChanges {
                             "The directory " + name.getKey() + " allows snapshots and is not empty");
                 }
                 XAttrCalls.checkReserve(inodes, inode);
-                edit.getMarkDirectoryBuilder().setInode(inode);
+                edit.getMarkDirectoryBuilder().setInode(inode).setHashesValues(edits.isAtLeast(FeatureVersion.V5));
             } else {
                 edit.getDeleteBuilder().setInode(findOutermostImplicitAncestor(user, inode, bucket));
             }
@@ -310,7 +319,7 @@ public final class ObjectChanges {
         if (!request.getCopiedEtag().isEmpty()
                 && (inode == 0
                         || !objects.getAttributes(inode).getEtag().equals(request.getCopiedEtag())
-                        || (!inodes.isDirectory(inode) && state.isOpenForWriting(inode)))) {
+                        || paths.isOpenFile(inode))) {
             throw new ClientException(
                     ErrorKind.ALREADY_BEING_CREATED,
                     "The object " + request.getName().getKey()
@@ -330,6 +339,11 @@ public final class ObjectChanges {
             throw new ClientException(
                     ErrorKind.PRECONDITION_FAILED, "The object " + name.getKey() + " has another ETag");
         }
+        if (!condition.getIfMatch().equals("*") && paths.isOpenFile(inode)) {
+            throw new ClientException(
+                    ErrorKind.PRECONDITION_FAILED,
+                    "The object " + name.getKey() + " is open for writing, so its ETag may not cover all of its bytes");
+        }
     }
 
     private CommitObjectEdit.Builder planFile(User user, CommitObjectRequest request, ResolvedPath keyPath)
@@ -338,7 +352,8 @@ public final class ObjectChanges {
         CommitObjectEdit.Builder edit = CommitObjectEdit.newBuilder().setAttributes(request.getAttributes());
         int sourceDirectory = paths.findStagingDirectory(user, name.getDirectory());
         ResolvedPath path = keyPath;
-        int mode = 0644;
+        boolean isPrivate = request.getAttributes().getHeadersList().contains(PRIVATE_ACL);
+        int mode = isPrivate ? 0600 : 0666;
         if (name.getPartNumber() != 0) {
             Limits.checkRange(
                     ErrorKind.INVALID_ARGUMENT,
@@ -365,10 +380,24 @@ public final class ObjectChanges {
                         inodes.getBlockSize(sources.getInt(0)))) {
             edit.setCompactionDelayMillis(compactionDelayMillis);
         }
-        return edit.setPath(
-                        newPaths.planFile(user, path, new Create(path.text(), mode, 0666, "", true, true, true, 0, 0)))
+        if (isPrivate
+                && path.getInode() != 0
+                && permissions.isOwner(user, path.getInode())
+                && edits.isAtLeast(FeatureVersion.V5)) {
+            edit.setRemovedPermission(0077);
+        }
+        return edit.mergeFrom(planPath(user, path, OptionalInt.of(mode)).build())
                 .setReplacedInode(path.getInode())
                 .addAllSources(sources);
+    }
+
+    private CommitObjectEdit.Builder planPath(User user, ResolvedPath path, OptionalInt fileMode)
+            throws ClientException {
+        boolean inheritsAccess = edits.isAtLeast(FeatureVersion.V5);
+        int directoryMode = state.getImplicitDirectories().getNewMode(path.getExistingAncestor(), inheritsAccess);
+        return CommitObjectEdit.newBuilder()
+                .setPath(newPaths.planObject(user, path, fileMode, directoryMode))
+                .setInheritsAccess(inheritsAccess);
     }
 
     /** Returns distinct closed files of the user in {@code directory}, all with the same replication. */
@@ -438,14 +467,17 @@ public final class ObjectChanges {
         for (int parent = inodes.getParent(inode);
                 parent != bucket
                         && inodes.getChildCount(parent) == 1
-                        && objects.isImplicitDirectory(parent)
-                        && !state.getS3Registry()
-                                .isBucketDirectory(state.getTree().getPath(parent))
+                        && state.getImplicitDirectories().isImplicit(parent)
+                        && !isBucketDirectory(parent)
                         && isRemovable(user, parent);
                 parent = inodes.getParent(parent)) {
             outermost = parent;
         }
         return outermost;
+    }
+
+    private boolean isBucketDirectory(int directory) {
+        return state.getS3Registry().isBucketDirectory(state.getTree().getPath(directory));
     }
 
     private boolean isRemovable(User user, int inode) {

@@ -109,7 +109,7 @@ public final class ObjectPaths {
         return inode != 0
                 && (!inodes.isDirectory(inode)
                         || inodes.getChildCount(inode) == 0
-                        || !state.getStoredObjects().isImplicitDirectory(inode));
+                        || !state.getImplicitDirectories().isImplicit(inode));
     }
 
     /** Returns the user's staging directory, or 0. */
@@ -157,6 +157,19 @@ public final class ObjectPaths {
         return user.hasName(state.getOwnership(inode).owner());
     }
 
+    /** The recorded length of such a file, and so its ETag, can omit bytes that its writer has synced. */
+    boolean isOpenFile(int inode) {
+        return !inodes.isDirectory(inode) && state.isOpenForWriting(inode);
+    }
+
+    /** Refuses the delete of an open file, which completes a move of only the bytes that S3 can read. */
+    void checkClosed(int inode, ObjectName name) throws ClientException {
+        if (isOpenFile(inode)) {
+            throw new ClientException(
+                    ErrorKind.ALREADY_BEING_CREATED, "The object " + name.getKey() + " is open for writing");
+        }
+    }
+
     /** Describes {@code inode} with all of its attributes. */
     ObjectStatus.Builder createStatus(int inode, String name) {
         return ObjectStatus.newBuilder()
@@ -164,6 +177,7 @@ public final class ObjectPaths {
                 .setFileId(inodes.getFileId(inode))
                 .setLength(inodes.isDirectory(inode) ? 0 : inodes.getLength(inode))
                 .setModificationTime(inodes.getModificationTime(inode))
+                .setOpenForWriting(isOpenFile(inode))
                 .setOwner(state.getOwnership(inode).owner())
                 .setAttributes(state.getStoredObjects().getAttributes(inode));
     }

@@ -185,7 +185,9 @@ public final class ObjectQueries {
         if (!paths.isObject(inode)) {
             throw new ClientException(ErrorKind.FILE_NOT_FOUND, "No object has the key " + name.getKey());
         }
-        if (!request.getIdOnly()) {
+        if (request.getIdOnly()) {
+            paths.checkClosed(inode, name);
+        } else {
             support.permissions().checkAccess(user, inode, READ);
         }
         return inode;

@@ -1,0 +1,14 @@
+# Bugs: S3 moves and conditions that lost data
+
+An independent tester (a model) found each of these. S3 has no rename, so a client copies and then deletes, and trusts both answers.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `If-Match` replaced bytes that an HDFS writer had synced since that ETag. | An open file's ETag covers only its recorded length. | An open file matches no ETag in a change (412). | `ObjectCallsTest.matchesNoETagOfAnOpenFileAndDeletesNoSuchFile` |
+| A move of an open file copied its recorded length, and deleted the rest. | The same length | A copy from an open file, and its delete, get 409. The delete is refused too because a move to a local disk sends no copy. | `S3GatewayIT.movesNoFileThatIsOpenForWriting` |
+| `s5cmd mv "a b"` copied `a+b`, and deleted `a b`. | `x-amz-copy-source` kept a plus sign. | It is a space, as in a query. | `decodesAPlusInACopySourceAsASpace` |
+| A move between nested buckets' names of one file deleted it. | The guard compared names. | It compares paths, for whole copies and parts. | `copiesNoFileOntoItselfThroughAnotherBucket` |
+| Deleting a bucket's keys removed an empty bucket inside it. | Only ancestors were checked. | That key gets `AccessDenied`. | `ObjectCallsTest.deletesNoDirectoryOfAnotherBucket` |
+
+**Cost.** The file of a dead HDFS writer cannot be deleted through S3 until its lease has ended. The delete does not start a recovery: its retry would then succeed, and
+remove bytes that the client's earlier download lacks.
