@@ -182,13 +182,6 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     }
 
     @Override
-    public synchronized Replica copyPrefix(
-            long sourceBlockId, long sourceStamp, long length, long targetBlockId, long targetStamp)
-            throws ReplicaException {
-        return finalizePrefix(getExactReplica(sourceBlockId, sourceStamp), length, targetBlockId, targetStamp);
-    }
-
-    @Override
     public synchronized void deleteReplica(long blockId, long generationStamp) throws ReplicaException {
         if (volumes.stream().anyMatch(volume -> volume.isDatasetBlock(blockId))) {
             datasetDeleteCount++;

@@ -11,10 +11,8 @@ import org.keelfs.core.config.ClusterKey;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ReloadingValue;
 import org.keelfs.core.config.SecretFile;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.S3Operations;
 import org.keelfs.metadata.admin.proto.ActionResult;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -73,12 +71,6 @@ final class SecretCommand {
     static final class Rotate extends FileChange {
         @Override
         int run(AdminClient client) throws IOException {
-            int version = client.call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), "")
-                    .getFeatureVersion();
-            if (version < FeatureVersion.SECRET_ROTATION) {
-                throw new IOException("the cluster is at feature version " + version + ", and a rotation needs "
-                        + FeatureVersion.SECRET_ROTATION + "; run 'keelfs admin upgrade finalize' first");
-            }
             SecretFile contents = SecretFile.read(getFile());
             if (!contents.hasNextKey() && contents.createKeys().size() == SecretFile.MAX_KEY_COUNT) {
                 throw new IOException("the secret has " + SecretFile.MAX_KEY_COUNT

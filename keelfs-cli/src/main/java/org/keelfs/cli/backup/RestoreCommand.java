@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         description = {
             "Fills the empty directories of stopped journal nodes from a backup. It never overwrites data.",
-            "A backup of an earlier release is raised to feature version 4, so every node must run this release.",
+            "A backup of feature version 1 to 3 is raised to version 4.",
             "The cluster then holds safe mode until 'keelfs admin safemode override-rollback' starts a new incarnation."
         })
 final class RestoreCommand implements Callable<Integer> {

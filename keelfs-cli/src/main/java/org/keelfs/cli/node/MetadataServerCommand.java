@@ -19,7 +19,6 @@ import org.keelfs.cli.http.MetadataMonitor;
 import org.keelfs.cli.http.NodeMonitor;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
-import org.keelfs.core.config.SecuritySettings;
 import org.keelfs.core.libc.TeardownProcess;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
@@ -28,7 +27,6 @@ import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.supervision.SocketProcessControl;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.link.RouterListener;
-import org.keelfs.hdfs.member.DataPortMembers;
 import org.keelfs.hdfs.member.FirstMemberSelector;
 import org.keelfs.hdfs.namenode.GroupResolver;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
@@ -130,9 +128,7 @@ public final class MetadataServerCommand extends NodeCommand {
                 configuration,
                 NodeKind.METADATA_SERVER.parseIndex(name, configuration),
                 NodeSettings.getDirectory(configuration, name),
-                tokens,
-                // Storage nodes of feature version 3 have no secure mode.
-                SecuritySettings.isSecure(configuration) ? null : new DataPortMembers(tokens));
+                tokens);
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::failPendingCalls));
         // From then on, the load's own threads keep the disk busy.
         var _ = server.getTimeline().awaitMilestone(Milestone.BLOCKS_LOADED).thenRun(prefetcher::stopThreads);

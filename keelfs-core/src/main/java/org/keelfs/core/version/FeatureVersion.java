@@ -16,7 +16,7 @@ public final class FeatureVersion {
     /** Only stored data has this version. */
     public static final int V2 = 2;
 
-    /** The formats that docs/internals/formats.md lists for version 3. */
+    /** Only stored data has this version. */
     public static final int V3 = 3;
 
     /** The formats that docs/internals/formats.md lists for version 4. */
@@ -26,52 +26,19 @@ public final class FeatureVersion {
     public static final int V5 = 5;
 
     /** The version of the previous release. No peer may be older, and the first active server raises older data to it. */
-    public static final int OLDEST_RUNNING = V3;
+    public static final int OLDEST_RUNNING = V4;
 
     /** The newest version that this release supports. */
     public static final int NEWEST = V5;
 
-    /** The journal records the opens of streams that fetch their blocks in parts. */
-    public static final int PARTIAL_OPENS = V4;
-
     /** Sealed blocks, with which a truncate or a restore needs no storage node. */
     public static final int SEALED_BLOCKS = V4;
-
-    /** Storage nodes take orders to describe, extend and salvage the replicas of an open block. */
-    public static final int OPEN_BLOCK_ORDERS = V4;
-
-    /** The retry cache binds a request to a router, and routers state when a call arrived and on which connection. */
-    public static final int ROUTER_BINDINGS = V4;
-
-    /** Write tokens can permit acks before a sync, and a pipeline's first member then inserts sync points. */
-    public static final int EARLY_ACKS = V4;
-
-    /** The secret file can hold several keys, and nodes answer which they have read. */
-    public static final int SECRET_ROTATION = V4;
-
-    /** Epochs have random ids, by which a server compares its changes with those that storage nodes have seen. */
-    public static final int EPOCH_IDS = V4;
-
-    /** Access keys, buckets, and the edits of S3 uploads. */
-    public static final int S3_OBJECTS = V4;
-
-    /** A starting server buffers full reports whose slot groups end at range boundaries. Only a wire version. */
-    public static final int RANGE_SWEEPS = V4;
 
     /** The log holds the journal nodes and metadata servers, which can then change. */
     public static final int MEMBERSHIP = V4;
 
     /** A block's row bounds its number of replicas, and records change that bound. */
     public static final int REPLICA_BOUNDS = V4;
-
-    /** The journal holds delegation tokens. */
-    public static final int DELEGATION_TOKENS = V4;
-
-    /** Users can take snapshots of directories. */
-    public static final int DIRECTORY_SNAPSHOTS = V4;
-
-    /** The watched paths, and the events of the change feed. */
-    public static final int CHANGE_FEED = V4;
 
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();

@@ -26,7 +26,7 @@ public enum LinkFrame {
     DATA_AWAITING_ACK,
     /** From the router: it has written the session's responses to the client's socket. */
     ACK,
-    /** From an active server at feature version 4, before each {@link #STATE}: a committed position of its retry cache (8 bytes). */
+    /** From an active server, before each {@link #STATE}: a committed position of its retry cache (8 bytes). */
     POSITION,
     /** From a secure cluster's local router: a client's SASL message, under an id of its own. The answer is a {@code SaslReply}. */
     SASL,

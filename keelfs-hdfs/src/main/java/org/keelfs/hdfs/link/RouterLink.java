@@ -175,7 +175,7 @@ final class RouterLink extends LinkEndpoint {
         } else if (!hello.getOriginAddress().isEmpty()) {
             originAddress = InetAddress.getByAddress(hello.getOriginAddress().toByteArray());
         }
-        supportedVersion = Math.max(FeatureVersion.OLDEST_RUNNING, hello.getSupportedVersion());
+        supportedVersion = Math.max(FeatureVersion.V3, hello.getSupportedVersion());
         String refusal = listener.findRefusalReason(challenge, hello, supportedVersion, originAddress);
         if (refusal != null) {
             LOG.warn("Refused a router at {}: {}", channel.remoteAddress(), refusal);

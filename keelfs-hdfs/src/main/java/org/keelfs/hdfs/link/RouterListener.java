@@ -27,6 +27,7 @@ import org.keelfs.core.member.Members;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.netty.DescriptorTable;
 import org.keelfs.core.tls.NodeTls;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.rpc.RpcLimits;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
@@ -57,7 +58,7 @@ public final class RouterListener implements AutoCloseable {
     private final Channel listener;
     private volatile ServiceState state = ServiceState.getDefaultInstance();
     private volatile long position = NO_POSITION;
-    private volatile int featureVersion;
+    private volatile int featureVersion = FeatureVersion.OLDEST_RUNNING;
     private volatile boolean proofRequired;
 
     /** Binds {@code address}. {@code configuration} names the servers to which it relays links. */
@@ -125,9 +126,9 @@ public final class RouterListener implements AutoCloseable {
         position = newPosition;
     }
 
-    /** Refuses the routers that lack {@code version}. One of version 3 redirects Go changes that the next router would run again. */
+    /** Refuses the routers that lack {@code version}.  */
     public void requireFeatureVersion(int version) {
-        featureVersion = version;
+        featureVersion = Math.max(FeatureVersion.OLDEST_RUNNING, version);
         links.forEach((link, channel) -> {
             if (link.getSupportedVersion() < version) {
                 channel.close();

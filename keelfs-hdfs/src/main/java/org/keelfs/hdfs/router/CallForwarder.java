@@ -334,7 +334,7 @@ final class CallForwarder {
         } else {
             openSession(serverIndex, call.session);
             call.serverIndex = serverIndex;
-            if (call.sendCount == 0 && call.hasUnknownDelay() && selector.isFinalized(serverIndex)) {
+            if (call.sendCount == 0 && call.hasUnknownDelay()) {
                 // The server checks a repeat against the clients whose outcomes it has evicted.
                 call.sendCount = 1;
             }

@@ -29,8 +29,6 @@ final class RoutedCall {
         }
     }
 
-    private static final int FIRST_GO_CALL_ID = 1;
-
     final Session session;
     final int callId;
     final Kind kind;
@@ -86,17 +84,6 @@ final class RoutedCall {
 
     boolean isInFlight() {
         return serverIndex != ServerSelector.NONE;
-    }
-
-    /**
-     * Returns the id that tells this call, which has no retry count, from that of another client with the same id. Before
-     * finalization the first call of a Go client's later connection gets 0, which matches any id: a router of feature version 3
-     * may have redirected it after it had run.
-     */
-    int getConnectionId(boolean finalized) {
-        return finalized || (session.isGoClient() && (callId != session.firstCallId || callId == FIRST_GO_CALL_ID))
-                ? session.connectionId
-                : 0;
     }
 
     /** Returns whether the router had just started, so that nothing bounds how long ago a duplicate may have run. */

@@ -1,7 +1,6 @@
 package org.keelfs.hdfs.router;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -190,9 +189,8 @@ final class RouterThread implements CallForwarder.Servers {
 
     @Override
     public void sendCall(int serverIndex, RoutedCall call) {
-        byte[] request = call.attemptNumber == 0 && call.kind != RoutedCall.Kind.CHANGE
-                ? call.request
-                : addAttemptFields(call, selector.isFinalized(serverIndex));
+        byte[] request =
+                call.attemptNumber == 0 && call.kind != RoutedCall.Kind.CHANGE ? call.request : addAttemptFields(call);
         links.get(serverIndex)
                 .getEndpoint()
                 .beginFrame(LinkFrame.DATA, call.session.id, Integer.BYTES + request.length)
@@ -201,11 +199,11 @@ final class RouterThread implements CallForwarder.Servers {
     }
 
     /** Returns a copy of the request with fields appended to its header, where they override earlier values. */
-    private byte[] addAttemptFields(RoutedCall call, boolean finalized) {
+    private byte[] addAttemptFields(RoutedCall call) {
         byte[] request = call.request;
         long stateId = call.retryCount < 0
-                ? call.getConnectionId(finalized)
-                : StateIds.encodeStateId(routerId, finalized ? call.arrivalPosition : NO_POSITION);
+                ? call.session.connectionId
+                : StateIds.encodeStateId(routerId, call.arrivalPosition);
         byte[] fields = RpcRequestHeaderProto.newBuilder()
                 .setRetryCount(call.attemptNumber)
                 .setStateId(stateId)

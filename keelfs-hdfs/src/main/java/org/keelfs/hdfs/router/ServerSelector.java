@@ -68,11 +68,6 @@ final class ServerSelector {
         return serverIndex == NONE ? NO_POSITION : positions[serverIndex];
     }
 
-    /** Returns whether the cluster has feature version 4, before which no server announces a position. */
-    boolean isFinalized(int serverIndex) {
-        return getPosition(serverIndex) != NO_POSITION;
-    }
-
     void setSilent(int serverIndex, boolean silent) {
         silentServers.set(serverIndex, silent && memberIndexes.get(serverIndex));
     }

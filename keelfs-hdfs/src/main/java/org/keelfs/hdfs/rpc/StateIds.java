@@ -17,7 +17,6 @@ public final class StateIds {
 
     private StateIds() {}
 
-    /** Before finalization {@code arrivalPosition} must be {@link CallOrigin#NO_POSITION}. */
     public static long encodeStateId(int routerId, long arrivalPosition) {
         return (arrivalPosition + 1) << ROUTER_ID_BITS | routerId;
     }

@@ -11,7 +11,6 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.keelfs.core.runtime.StallScope;
@@ -75,17 +74,6 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
             }
             case WireFormat.PROBE ->
                 PeerMonitor.serveProbe(socket, context.disks().getPeakWaitMillis());
-            case WireFormat.MEMBER_LENGTH -> {
-                ExtendedBlockProto block = readRequest(ExtendedBlockProto.parser());
-                if (context.handshake() != DataHandshake.NONE) {
-                    // It has no token, and only a metadata server without a secure mode needs it.
-                    throw RefusedRequestException.sendRefusal(
-                            socket,
-                            WireFormat.encodeError(
-                                    new ProtocolException("A secure cluster does not serve MEMBER_LENGTH")));
-                }
-                socket.writeMessage(MemberLength.createResponse(context, block));
-            }
             case WireFormat.BLOCK_CHECKSUM -> {
                 OpBlockChecksumProto request = readRequest(OpBlockChecksumProto.parser());
                 try (var _ = context.reads().awaitPermit(socket)) {

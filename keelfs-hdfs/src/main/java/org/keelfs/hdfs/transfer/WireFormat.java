@@ -25,9 +25,6 @@ public final class WireFormat {
     /** KeelFS's own operation, without a message: see {@link PeerMonitor}. */
     static final int PROBE = 127;
 
-    /** KeelFS's own operation, whose message is an ExtendedBlockProto: see {@link MemberLength}. */
-    public static final int MEMBER_LENGTH = 126;
-
     /** The empty field makes it five bytes long; rclone reads that many before it decodes the length. */
     static final BlockOpResponseProto SUCCESS = BlockOpResponseProto.newBuilder()
             .setStatus(Status.SUCCESS)

@@ -30,6 +30,7 @@ import javax.security.sasl.SaslClient;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.DataTransferEncryptorMessageProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.DataTransferEncryptorMessageProto.DataTransferEncryptorStatus;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpBlockChecksumProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.PipelineAckProto;
@@ -109,18 +110,17 @@ class SecureDataPortTest extends DataTransferTestBase {
     }
 
     @Test
-    void refusesEveryRequestWithoutAHandshakeAndMemberLengthAlways() throws IOException {
-        var block = createHeader(1, 0).getBaseHeader().getBlock();
-        assertThat(connect(0).sendRequest(WireFormat.MEMBER_LENGTH, block))
+    void refusesEveryRequestWithoutAHandshake() throws IOException {
+        var request = OpBlockChecksumProto.newBuilder()
+                .setHeader(createHeader(1, 0).getBaseHeader())
+                .build();
+        assertThat(connect(0).sendRequest(WireFormat.BLOCK_CHECKSUM, request))
                 .returns(Status.ERROR, BlockOpResponseProto::getStatus)
                 .satisfies(response -> assertThat(response.getMessage()).contains("requires SASL"));
         WireClient probe = connect(0);
         probe.sendBytes(WireFormat.encodeProbe().array());
         assertThat(probe.readResponse().getMessage()).contains("requires SASL");
         assertThat(probe.isClosedByPeer()).isTrue();
-        assertThat(sendRequest(connectWithSasl(0), WireFormat.MEMBER_LENGTH, block)
-                        .getMessage())
-                .contains("does not serve MEMBER_LENGTH");
     }
 
     @Test

@@ -87,8 +87,7 @@ public interface Journal extends AutoCloseable {
 
     /**
      * Returns an upper bound on the last transaction of {@code epoch} and all earlier epochs, or {@link Long#MAX_VALUE} if this
-     * server has read no later epoch. It is exact for the recent epochs that have ended since the loaded checkpoint. Only feature
-     * version 3 needs it.
+     * server has read no later epoch. It is exact for the recent epochs that have ended since the loaded checkpoint.
      */
     long getLastTransactionBound(long epoch);
 

@@ -9,7 +9,6 @@ import org.keelfs.core.net.Network;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.LogReply;
 import org.keelfs.journal.proto.LogRequest;
@@ -42,11 +41,9 @@ public final class NodeProbe {
         Cancellable timer = eventLoop.schedule(timeout, () -> report.complete(Optional.empty()));
         return report.thenApplyAsync(
                 answer -> {
-                    Optional<NodeReport> result =
-                            answer.filter(_ -> connection.getWireVersion() >= FeatureVersion.MEMBERSHIP);
                     timer.cancel();
                     connection.close();
-                    return result;
+                    return answer;
                 },
                 eventLoop);
     }

@@ -3,7 +3,6 @@ package org.keelfs.metadata.admin;
 import com.google.protobuf.Empty;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -53,10 +52,6 @@ record HistoryActions(ClusterView cluster, EditLog editLog, RestoreManager resto
         }
         if (cluster.blocks().getStampCounter().getIncarnation() == 0) {
             throw createRefusal("the metadata has never been restored, so there is no history to discard");
-        }
-        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
-            throw createRefusal("discarding history needs feature version " + FeatureVersion.SEALED_BLOCKS
-                    + "; run 'keelfs admin upgrade finalize' first");
         }
         if (status.restoring()) {
             throw createRefusal("the restore has not finished; run 'keelfs admin safemode wait' first");

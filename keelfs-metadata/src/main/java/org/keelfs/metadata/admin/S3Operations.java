@@ -5,7 +5,6 @@ import com.google.protobuf.Empty;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -85,9 +84,6 @@ public record S3Operations(
     }
 
     private ActionResult changeRegistry(Operator operator, S3RegistryEdit edit) throws ClientException {
-        checkArgument(
-                editLog.getFeatureVersion().isAtLeast(FeatureVersion.S3_OBJECTS),
-                "S3 needs feature version " + FeatureVersion.S3_OBJECTS + "; finalize the upgrade first");
         return RepairOperations.createResult(
                 switch (edit.getEntryCase()) {
                     case KEY ->

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.admin;
 
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientException;
@@ -101,12 +100,6 @@ public record SafeModeActions(
         if (status.rollbackEvidence() == null) {
             throw new ClientException(
                     ErrorKind.INVALID_ARGUMENT, "no rollback has been detected, so there is nothing to override");
-        }
-        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
-            throw new ClientException(
-                    ErrorKind.INVALID_ARGUMENT,
-                    "accepting older metadata needs feature version " + FeatureVersion.SEALED_BLOCKS
-                            + "; run 'keelfs admin upgrade finalize' first");
         }
         SafeModeEdit edit;
         try {

@@ -175,13 +175,6 @@ public record CallContext(
         return buildIdentity().setBoundRouterId(origin.routerId()).build();
     }
 
-    /** Returns the identity of a record of feature version 3, which names the router only for retry count 0. */
-    public CallIdentity createVersion3Identity() {
-        return buildIdentity()
-                .setRouterId(AttemptNumbers.getClientRetryCount(retryCount) == 0 ? origin.routerId() : 0)
-                .build();
-    }
-
     private CallIdentity.Builder buildIdentity() {
         return CallIdentity.newBuilder()
                 .setClientIdHigh(clientIdHigh)

@@ -48,7 +48,7 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
 
     @Override
     public long append(EditRecord.Builder builder) {
-        if (!epochIdJournaled && featureVersion.isAtLeast(FeatureVersion.EPOCH_IDS) && isChange.test(builder)) {
+        if (!epochIdJournaled && isChange.test(builder)) {
             epochIdJournaled = true;
             builder.setEpochId(epochId);
         }

@@ -59,7 +59,6 @@ public final class HeartbeatServer implements AutoCloseable {
     private Listener listener = () -> {};
     private Cancellable tickTimer = () -> {};
     private long lastTickNanos;
-    private long highestSentTransactionId;
 
     public HeartbeatServer(NodeRuntime runtime, Roster roster, Liveness liveness) {
         this.runtime = runtime;
@@ -102,10 +101,6 @@ public final class HeartbeatServer implements AutoCloseable {
     /** Sets the {@code start_stamp} field of replies to the node's process with {@code sessionId}. Thread-safe. */
     public void setStartStamp(String nodeName, long sessionId, long stamp) {
         startStampsByNode.put(nodeName, new StartStamp(sessionId, stamp));
-    }
-
-    public boolean hasRosteredNodes() {
-        return roster.getNodeCount() > 0;
     }
 
     public ForeignNodes getForeignNodes() {
@@ -162,9 +157,8 @@ public final class HeartbeatServer implements AutoCloseable {
         SeenPositions seen = seenPositionsByNamespace.getOrDefault(heartbeat.getNamespaceId(), SeenPositions.NONE);
         // A restored journal issues an epoch again, so an equal epoch does not prove that this server sent the
         // position.
-        boolean fromThisEpoch =
-                position.getEpoch() == replyTemplate.reply().getPosition().getEpoch()
-                        && position.getCommittedTransactionId() <= highestSentTransactionId;
+        boolean fromThisEpoch = position.getEpochId() != 0
+                && position.getEpochId() == replyTemplate.reply().getPosition().getEpochId();
         seenPositionsByNamespace.put(heartbeat.getNamespaceId(), seen.addPosition(position, fromThisEpoch));
     }
 
@@ -221,8 +215,6 @@ public final class HeartbeatServer implements AutoCloseable {
             NodeHeartbeat previous = liveness.findHeartbeat(heartbeat.getNodeName());
             liveness.recordHeartbeat(heartbeat);
             ReplyTemplate template = replyTemplate;
-            highestSentTransactionId = Math.max(
-                    highestSentTransactionId, template.reply().getPosition().getCommittedTransactionId());
             HeartbeatReply.Builder reply = template.reply().toBuilder();
             template.announcement().offerLastChange(heartbeat.getHighestPosition(), reply);
             Membership membership = membershipSource.get();

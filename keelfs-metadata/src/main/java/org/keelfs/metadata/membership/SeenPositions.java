@@ -16,21 +16,17 @@ import org.keelfs.core.report.proto.LogPosition;
  * What the storage nodes of one namespace have seen, in the highest incarnation that any has. Immutable.
  *
  * @param overall the highest incarnation, epoch and transaction
- * @param fromOtherEpochs leaves out the positions that this server can have sent in its current epoch; only feature version 3
- *     needs it
  * @param epochIds the ids under which the nodes know the epoch of {@code overall}
  * @param changesByEpochId the last change that a node holds of each epoch; replaced only when it changes
- * @param transactionIdsByEpoch the highest transaction seen with each of the latest epochs that have no id, which are those of
- *     feature version 3; replaced only when it changes
+ * @param transactionIdsByEpoch the highest transaction seen with each of the latest epochs by nodes that know no change,
+ *     apart from those that this server has sent in its current epoch; replaced only when it changes
  */
 public record SeenPositions(
         LogPosition overall,
-        LogPosition fromOtherEpochs,
         Set<Long> epochIds,
         Map<Long, ChangePosition> changesByEpochId,
         Map<Long, Long> transactionIdsByEpoch) {
-    static final SeenPositions NONE = new SeenPositions(
-            LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Set.of(), Map.of(), Map.of());
+    static final SeenPositions NONE = new SeenPositions(LogPosition.getDefaultInstance(), Set.of(), Map.of(), Map.of());
 
     /** An evicted change returns with its node's next heartbeat. */
     private static final int MAX_EPOCH_COUNT = 256;
@@ -43,14 +39,13 @@ public record SeenPositions(
         SeenPositions known = position.getIncarnation() > overall.getIncarnation() ? NONE : this;
         return new SeenPositions(
                 ReportProtocols.mergePositions(overall, position),
-                isFromThisEpoch ? fromOtherEpochs : ReportProtocols.mergePositions(fromOtherEpochs, position),
                 known.addEpochId(position),
                 known.addChange(position.getLastChange()),
-                known.addTransactionId(position));
+                isFromThisEpoch ? known.transactionIdsByEpoch : known.addTransactionId(position));
     }
 
     private Map<Long, Long> addTransactionId(LogPosition position) {
-        if (position.getEpochId() != 0
+        if (position.getLastChange().getNumber() != 0
                 || position.getCommittedTransactionId()
                         <= transactionIdsByEpoch.getOrDefault(position.getEpoch(), 0L)) {
             return transactionIdsByEpoch;

@@ -31,7 +31,7 @@ public final class FileBlocks {
     private final BlockTable blocks;
     private final SavedBlockLists savedLists;
 
-    /** Open blocks that are in no file's chain: the targets of prefix copies. */
+    /** Open blocks that are in no file's chain: the targets of the prefix copies of feature versions 1 to 3. */
     private final LongList reservedBlockIds = new LongArrayList();
 
     FileBlocks(InodeTable inodes, BlockTable blocks, SavedBlockLists savedLists) {
@@ -160,11 +160,6 @@ public final class FileBlocks {
         return blockId != NO_BLOCK && block.blockId() == blockId && block.generation() == blocks.getStamp(blockId);
     }
 
-    /** See {@link BlockTable#mayHaveDivergentReplicas}. */
-    public boolean mayHaveDivergentReplicas(long blockId) {
-        return blocks.mayHaveDivergentReplicas(blockId);
-    }
-
     public long getLastIssuedGeneration(long blockId) {
         return blocks.getLastIssuedStamp(blockId);
     }
@@ -195,8 +190,7 @@ public final class FileBlocks {
 
     /** Returns whether the pipelines of {@code clientName} may acknowledge packets before their sync. */
     public boolean permitsEarlyAcks(String clientName) {
-        return blocks.getFeatureVersion().isAtLeast(FeatureVersion.EARLY_ACKS)
-                && ClientProfile.marksFlushes(clientName);
+        return ClientProfile.marksFlushes(clientName);
     }
 
     long getLastStamp() {

@@ -2,9 +2,7 @@ package org.keelfs.metadata.namespace;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
-import org.keelfs.metadata.namespace.proto.UpdateXAttrEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.XAttrStore;
 
@@ -35,14 +33,6 @@ public final class TruncateMarkers {
 
     public static boolean isMarker(StoredXAttr attribute) {
         return XAttrStore.hasSameName(attribute, KEY);
-    }
-
-    /** Returns the edit that precedes the record of a truncate of {@code file} before feature version 4. */
-    public NamespaceEdit.Builder createVersion3Edit(int file) {
-        return NamespaceEdit.newBuilder()
-                .setUpdateXattr(UpdateXAttrEdit.newBuilder()
-                        .setInode(file)
-                        .setAttribute(encodeValue(blocks.getLastBlock(file))));
     }
 
     /** Returns a value that every marked truncate changes, and that appends and recoveries keep. */

@@ -188,8 +188,7 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         }
         long byteCount = order.getCopy().getReplica().getLength()
                 + order.getExtend().getReplica().getLength()
-                + order.getConfirm().getReplica().getLength()
-                + order.getCopyPrefix().getTarget().getLength();
+                + order.getConfirm().getReplica().getLength();
         return BASE_TIMEOUT
                 .plusSeconds(byteCount * TRANSFER_TIMEOUT_FACTOR / bytesPerSecond.get())
                 .toNanos();

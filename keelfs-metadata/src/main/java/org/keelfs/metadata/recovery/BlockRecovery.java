@@ -44,7 +44,7 @@ public final class BlockRecovery implements AutoCloseable {
         context = new RecoveryContext(
                 cluster,
                 orderSender,
-                new MemberOrders(cluster, orderSender, sessions),
+                new MemberOrders(cluster, orderSender),
                 placement,
                 new AnswerClassifier(cluster, sessions, syncOnFlush),
                 new FenceSender(

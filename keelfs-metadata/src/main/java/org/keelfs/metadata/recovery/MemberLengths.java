@@ -98,7 +98,7 @@ public final class MemberLengths implements AutoCloseable {
         closed = true;
     }
 
-    public MemberOrders getOrders() {
+    MemberOrders getOrders() {
         return orders;
     }
 

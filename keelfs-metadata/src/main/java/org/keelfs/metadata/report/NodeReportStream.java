@@ -28,7 +28,6 @@ import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.report.proto.SweepResult;
 import org.keelfs.core.report.proto.VolumeDigest;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.slf4j.Logger;
@@ -99,9 +98,7 @@ final class NodeReportStream implements SweepScheduler.Participant {
         lastBufferedChunkNumber = 0;
         appliedChunkCount = 0;
         // A sweep is fast only for replicas that the map lacks.
-        int rangeBits = volumesById.isEmpty() && newConnection.getWireVersion() >= FeatureVersion.RANGE_SWEEPS
-                ? context.sweeps().getOfferedRangeBits()
-                : 0;
+        int rangeBits = volumesById.isEmpty() ? context.sweeps().getOfferedRangeBits() : 0;
         sweepOffered = rangeBits != 0;
         stampPending = sweepOffered;
         ReportWelcome.Builder welcome =

@@ -4,7 +4,6 @@ import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.keelfs.core.runtime.Cancellable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.NamespaceState;
@@ -59,9 +58,7 @@ public final class RestoreManager implements AutoCloseable {
 
     private void advanceRestore() {
         BlockTable blocks = cluster.blocks();
-        if (blocks.getStampCounter().getIncarnation() == 0
-                || !editLog.isOpen()
-                || !editLog.getFeatureVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
+        if (blocks.getStampCounter().getIncarnation() == 0 || !editLog.isOpen()) {
             return;
         }
         sealer.dropDeletedBlocks();

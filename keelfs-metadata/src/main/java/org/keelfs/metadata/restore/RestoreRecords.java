@@ -21,7 +21,7 @@ public final class RestoreRecords {
         RollbackDetected.Builder rollback =
                 RollbackDetected.newBuilder().setEvidence("the journal was restored from the " + backupDescription);
         return Stream.of(
-                        EditRecord.newBuilder().setFeatureVersion(FeatureVersion.SEALED_BLOCKS),
+                        EditRecord.newBuilder().setFeatureVersion(FeatureVersion.OLDEST_RUNNING),
                         EditRecord.newBuilder()
                                 .setSafeMode(SafeModeEdit.newBuilder().setRollbackDetected(rollback)))
                 .map(record -> EditRecords.buildRecord(record, 0).toByteString())

@@ -8,7 +8,6 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.proto.CallIdentity;
-import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -69,14 +68,6 @@ public final class RetryCache {
         hedgedCopies = new Version3HedgedCopies(memory, outcomeRing);
         evictedClients = new EvictedClients(memory);
         routerBindings = new RouterBindings(memory, outcomeRing);
-    }
-
-    /** Returns a cache that belongs to no checkpoint. */
-    public static RetryCache createOnHeap(int capacity) {
-        // The largest table, that of the evicted clients, has 64 bytes for each entry, and a header row.
-        RetryCache cache = new RetryCache(new HeapTableMemory(64 * capacity + 4096));
-        cache.setCapacity(capacity);
-        return cache;
     }
 
     public List<RowTable> getTables() {
@@ -181,23 +172,6 @@ public final class RetryCache {
     public @Nullable CallOutcome findOutcomeOfOtherRouter(CallIdentity call, int routerId) {
         int row = routerBindings.findRowOfOtherRouter(call, routerId);
         return row == 0 ? null : readOutcome(row);
-    }
-
-    /** Returns whether {@link #findOriginalOffset} can find anything. */
-    public boolean hasVersion3Originals() {
-        return !hedgedCopies.isEmpty();
-    }
-
-    /** Returns the {@code original_call_id_offset} of a call that has a {@code router_id}. See {@link Version3HedgedCopies}. */
-    public int findOriginalOffset(CallIdentity call) {
-        int row = findOutcomeRow(call);
-        return row == 0 ? hedgedCopies.findOriginalOffset(call) : hedgedCopies.getOriginalOffset(row);
-    }
-
-    /** Like {@link #findOriginalOffset}, for originals whose outcomes do not matter. */
-    public int findOldestOriginalOffset(CallIdentity call) {
-        int row = findOutcomeRow(call);
-        return row == 0 ? hedgedCopies.findOldestOriginalOffset(call) : hedgedCopies.getOriginalOffset(row);
     }
 
     /** Returns whether the same request has an outcome under the same call id, which seems to have wrapped since. */

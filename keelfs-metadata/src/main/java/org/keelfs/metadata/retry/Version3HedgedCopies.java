@@ -1,15 +1,14 @@
 package org.keelfs.metadata.retry;
 
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.table.HashIndex;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
 /**
- * How feature version 3 recognizes the copies of a hedged call: by an equal request through another router, with a close call id.
- * {@link RouterBindings} replaces it. Its index becomes empty once the outcomes from before finalization are evicted.
+ * The tables in which feature version 3 paired the copies of a hedged call. No call reads them. Records keep them consistent with the
+ * outcomes, because the previous release does read them after a rollback.
  *
  * <p>It has a row for each outcome, and indexes the originals by client id, request hash and range of call ids.
  */
@@ -41,10 +40,6 @@ final class Version3HedgedCopies {
         return List.of(rows, index.getTable());
     }
 
-    boolean isEmpty() {
-        return index.isEmpty();
-    }
-
     /** Notes that {@code row} of the outcomes now belongs to {@code call}. */
     void replaceRow(int row, CallIdentity call) {
         if (rows.getInt(row, ROUTER_MASK) != 0) {
@@ -63,42 +58,14 @@ final class Version3HedgedCopies {
             }
         } else if (call.getRouterId() != 0) {
             rows.putInt(row, ROUTER_MASK, getRouterBit(call));
-            rows.putInt(row, KEY_HASH, hashKey(call, 0));
+            rows.putInt(row, KEY_HASH, hashKey(call));
             index.addRow(row);
         }
     }
 
     /** Returns the {@code original_call_id_offset} of the call in {@code row}. */
-    int getOriginalOffset(int row) {
+    private int getOriginalOffset(int row) {
         return rows.getInt(row, ORIGINAL_CALL_ID_OFFSET);
-    }
-
-    /** Returns the call id offset of the nearest original that has no copy from the router of {@code call}, or 0. */
-    int findOriginalOffset(CallIdentity call) {
-        return findOffset(call, Math::abs);
-    }
-
-    /** Like {@link #findOriginalOffset}, but prefers the lowest call id, which leaves an original for every later copy. */
-    int findOldestOriginalOffset(CallIdentity call) {
-        return findOffset(call, IntUnaryOperator.identity());
-    }
-
-    private int findOffset(CallIdentity call, IntUnaryOperator rankOfOffset) {
-        int bestOffset = 0;
-        int minRank = Integer.MAX_VALUE;
-        for (int rangeOffset = -1; rangeOffset <= 1; rangeOffset++) {
-            int hash = hashKey(call, rangeOffset);
-            for (int row = index.getFirstCandidate(hash); row != 0; row = index.getNextCandidate(row)) {
-                if (rows.getInt(row, KEY_HASH) == hash && lacksCopy(row, call)) {
-                    int offset = outcomes.getRows().getInt(row, CallRing.CALL_ID) - call.getCallId();
-                    if (Math.abs(offset) <= MAX_CALL_ID_DISTANCE && rankOfOffset.applyAsInt(offset) < minRank) {
-                        bestOffset = offset;
-                        minRank = rankOfOffset.applyAsInt(offset);
-                    }
-                }
-            }
-        }
-        return bestOffset;
     }
 
     private boolean lacksCopy(int row, CallIdentity call) {
@@ -113,10 +80,10 @@ final class Version3HedgedCopies {
         return 1 << call.getRouterId();
     }
 
-    private static int hashKey(CallIdentity call, int rangeOffset) {
+    private static int hashKey(CallIdentity call) {
         return CallRing.hashKey(
                 call.getClientIdHigh() + call.getRequestHash(),
                 call.getClientIdLow(),
-                call.getCallId() / MAX_CALL_ID_DISTANCE + rangeOffset);
+                call.getCallId() / MAX_CALL_ID_DISTANCE);
     }
 }

@@ -8,7 +8,6 @@ import org.keelfs.core.report.proto.ChangePosition;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
@@ -32,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * that has to confirm the evidence first never completes.
  *
  * <p>A node's last change is compared with the log by {@link Ancestry}. An epoch that made no change is no loss, but the nodes
- * fence by its number, so this server then starts a higher one.
+ * fence by its number, so this server then starts a higher one. A node that knows no change, as after a migration from feature
+ * version 1 to 3, is compared by its transaction id.
  */
 public final class RollbackDetector implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
@@ -44,13 +44,18 @@ public final class RollbackDetector implements AutoCloseable {
     private final ReplicaUpdater updater;
     private final HeartbeatServer heartbeatServer;
     private final ChangeHistory history;
-    private final Version3Rollback version3;
+    private final long adoptedTransactionId;
     private final Cancellable checkTimer;
 
     /** The input of {@code ancestryEvidence}, which is cached because every change asks for it. */
     private Map<Long, ChangePosition> comparedChanges = Map.of();
 
     private @Nullable String ancestryEvidence;
+
+    /** The input of {@code epochEvidence}, which is cached for the same reason. */
+    private Map<Long, Long> comparedTransactionIds = Map.of();
+
+    private @Nullable String epochEvidence;
 
     /**
      * Starts checking. Called at promotion, before this epoch's first change.
@@ -72,10 +77,7 @@ public final class RollbackDetector implements AutoCloseable {
         this.updater = updater;
         this.heartbeatServer = heartbeatServer;
         this.history = history;
-        version3 = new Version3Rollback(editLog, adoptedTransactionId, safeMode, heartbeatServer);
-        if (!hasEpochIds()) {
-            version3.startLimit();
-        }
+        this.adoptedTransactionId = adoptedTransactionId;
         safeMode.setRollbackEvidenceSource(this::findEvidence);
         checkTimer = applyLoop.scheduleRepeating(CHECK_INTERVAL, this::checkEvidence);
     }
@@ -105,9 +107,8 @@ public final class RollbackDetector implements AutoCloseable {
         LogPosition position = LogPosition.newBuilder()
                 .setIncarnation(stamps.getIncarnation())
                 .setEpoch(editLog.getEpoch())
-                .setCommittedTransactionId(
-                        hasEpochIds() ? editLog.getLastAppliedTransactionId() : version3.getAnnouncedTransactionId())
-                .setEpochId(hasEpochIds() ? editLog.getEpochId() : 0)
+                .setCommittedTransactionId(editLog.getLastAppliedTransactionId())
+                .setEpochId(editLog.getEpochId())
                 .build();
         // A node that missed the lost changes would otherwise hold this log's operator actions against the intact one.
         boolean isRolledBack = safeMode.isRollbackJournaled() || findEvidence() != null;
@@ -120,10 +121,6 @@ public final class RollbackDetector implements AutoCloseable {
         safeMode.setRollbackEvidenceSource(() -> null);
     }
 
-    private boolean hasEpochIds() {
-        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.EPOCH_IDS);
-    }
-
     private void checkEvidence() {
         if (safeMode.isRollbackJournaled()) {
             return;
@@ -131,8 +128,6 @@ public final class RollbackDetector implements AutoCloseable {
         SeenPositions seen = heartbeatServer.getSeenPositions();
         if (findEvidence() != null) {
             editLog.runWhenCommitted(this::journalEvidence);
-        } else if (!hasEpochIds()) {
-            version3.endLimitIfNodesConnected();
         } else if (isEpochFenced(seen)) {
             editLog.runWhenCommitted(() -> startEpochAbove(seen.overall().getEpoch()));
         }
@@ -181,7 +176,27 @@ public final class RollbackDetector implements AutoCloseable {
                             + stamps.getIncarnation();
         }
         String evidence = compareChanges(seen.changesByEpochId());
-        return evidence != null || hasEpochIds() ? evidence : version3.findEvidence(seen);
+        return evidence != null ? evidence : compareEpochEnds(seen.transactionIdsByEpoch());
+    }
+
+    /** A server announces only committed transactions, so every later epoch of the same log starts after them. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged map is the same instance.
+    private @Nullable String compareEpochEnds(Map<Long, Long> transactionIdsByEpoch) {
+        if (transactionIdsByEpoch != comparedTransactionIds) {
+            comparedTransactionIds = transactionIdsByEpoch;
+            epochEvidence = transactionIdsByEpoch.entrySet().stream()
+                    .filter(seen -> seen.getValue() > getLastTransactionBound(seen.getKey()))
+                    .findFirst()
+                    .map(seen ->
+                            "a storage node has seen transaction %d in epoch %d, but the log had at most %d by then"
+                                    .formatted(seen.getValue(), seen.getKey(), getLastTransactionBound(seen.getKey())))
+                    .orElse(null);
+        }
+        return epochEvidence;
+    }
+
+    private long getLastTransactionBound(long epoch) {
+        return Math.min(adoptedTransactionId, editLog.getLastTransactionBound(epoch));
     }
 
     /** Later records cannot change the result, because they belong to an epoch whose changes only this server announces. */

@@ -144,11 +144,6 @@ public final class SafeMode implements DurableState, AutoCloseable {
         this.endingSoon = endingSoon;
     }
 
-    /** Returns the highest transaction id that a storage node may be told, or 0 for no limit. */
-    public long getAnnouncementLimit() {
-        return announcementLimit;
-    }
-
     public StartupPhase getStartupPhase() {
         return startupPhase;
     }

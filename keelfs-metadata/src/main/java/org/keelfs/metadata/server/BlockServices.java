@@ -19,7 +19,6 @@ import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.placement.NodeHealth;
 import org.keelfs.metadata.placement.SpaceReservations;
 import org.keelfs.metadata.recovery.BlockRecovery;
-import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
@@ -82,8 +81,7 @@ final class BlockServices implements AutoCloseable {
                         state.locations(),
                         placement,
                         recovery,
-                        repair.getAppendHolds()::tryHoldAppend,
-                        new PrefixCopier(orders)));
+                        repair.getAppendHolds()::tryHoldAppend));
     }
 
     /** The warm-up uses it too, because compiled code depends on the class of each lambda that it has called. */

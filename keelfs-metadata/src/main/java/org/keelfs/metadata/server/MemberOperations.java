@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.keelfs.core.member.MemberKind;
 import org.keelfs.core.net.NodeAddress;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.client.MemberChanges;
 import org.keelfs.journal.client.MemberStatus;
@@ -52,15 +51,8 @@ final class MemberOperations {
                 .add(AdminOperation.RECORD_MEMBERS, (operator, _, reply) -> reply.succeed(recordMembers(operator)));
     }
 
-    /** The first membership travels with any record, and an idle cluster may not have had one since it was finalized. */
+    /** The first membership travels with any record, and an idle cluster may not have had one since it was created or migrated. */
     private MemberProgress recordMembers(Operator operator) throws ClientException {
-        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.MEMBERSHIP)) {
-            throw new ClientException(
-                    ErrorKind.INVALID_ARGUMENT,
-                    "the members can change only from feature version " + FeatureVersion.MEMBERSHIP
-                            + ", but the cluster is at version "
-                            + editLog.getFeatureVersion().getNumber() + "; run 'keelfs admin upgrade finalize' first");
-        }
         MemberStatus status = journal.getMemberStatus();
         if (status.members().getVersion() == 0 && status.changing()) {
             actionRecorder.accept(operator, "record the configured members");

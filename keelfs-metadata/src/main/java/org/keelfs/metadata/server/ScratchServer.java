@@ -46,7 +46,6 @@ import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.NodeRegistration;
 import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
-import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.safemode.RollbackDetector;
@@ -158,14 +157,7 @@ public final class ScratchServer implements AutoCloseable {
                         new ReplicaVerifier(orders)),
                 new LivePipelinePlacement(placement, health),
                 new LiveOpenBlockOperations(
-                        state.roster(),
-                        liveness,
-                        accounting,
-                        state.locations(),
-                        placement,
-                        recovery,
-                        (_, _) -> false,
-                        new PrefixCopier(orders)));
+                        state.roster(), liveness, accounting, state.locations(), placement, recovery, (_, _) -> false));
         ClusterSecret secret = new ClusterSecret(
                 runtime.createRandom().longs(2).boxed().toList().toString());
         BlockTokens tokens = new BlockTokens(secret, runtime.getClock(), configuration);

@@ -1,7 +1,6 @@
 package org.keelfs.metadata.server;
 
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.member.MemberKind;
 import org.keelfs.core.member.MemberRegistry;
@@ -9,13 +8,11 @@ import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
-import org.keelfs.metadata.recovery.Version3Members;
 
 /**
  * What stays the same for the life of a metadata server's process.
  *
  * @param members the current journal nodes and servers, which the journal client keeps up to date
- * @param version3Members null where every storage node runs this release
  */
 public record ServerContext(
         NodeRuntime runtime,
@@ -23,28 +20,10 @@ public record ServerContext(
         int serverIndex,
         Path dataDirectory,
         BlockTokens tokens,
-        @Nullable Version3Members version3Members,
         MemberRegistry members) {
     public ServerContext(
-            NodeRuntime runtime,
-            Configuration configuration,
-            int serverIndex,
-            Path dataDirectory,
-            BlockTokens tokens,
-            @Nullable Version3Members version3Members) {
-        this(
-                runtime,
-                configuration,
-                serverIndex,
-                dataDirectory,
-                tokens,
-                version3Members,
-                new MemberRegistry(configuration));
-    }
-
-    public ServerContext(
             NodeRuntime runtime, Configuration configuration, int serverIndex, Path dataDirectory, BlockTokens tokens) {
-        this(runtime, configuration, serverIndex, dataDirectory, tokens, null);
+        this(runtime, configuration, serverIndex, dataDirectory, tokens, new MemberRegistry(configuration));
     }
 
     /** Returns the thread that owns the durable state. */

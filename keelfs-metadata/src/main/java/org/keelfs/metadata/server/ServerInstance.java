@@ -232,7 +232,6 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 adoptedTransactionId,
                 new PeerVersions(journal::getPeerVersion, server::getRouterVersions));
         MemberLengths lengths = activeServices.getBlockRecovery().getLengths();
-        lengths.getOrders().setVersion3Members(context.version3Members());
         commitGate = new CommitGate(
                 editLog,
                 activeServices.getClientService(),

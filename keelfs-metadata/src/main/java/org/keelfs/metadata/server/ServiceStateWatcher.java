@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.JournalStatus;
 import org.keelfs.journal.client.JournalStatus.NodeState;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
@@ -99,9 +98,6 @@ public final class ServiceStateWatcher {
     /** Returns a lower bound on the retry cache's position that no undo can invalidate. */
     private static long getCommittedPosition(ServerInstance instance, JournalStatus journal) {
         MetadataState state = instance.getState();
-        if (!state.features().getVersion().isAtLeast(FeatureVersion.ROUTER_BINDINGS)) {
-            return NO_POSITION;
-        }
         long uncommittedCount = instance.getAppliedTransactionId() - journal.committedTransactionId();
         return Math.max(0, state.namespace().getRetryCache().getPosition() - uncommittedCount);
     }

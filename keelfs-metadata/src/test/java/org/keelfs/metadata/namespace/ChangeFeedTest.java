@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ChangeRange;
@@ -298,14 +297,6 @@ class ChangeFeedTest extends NamespaceFixture {
         assertThat(readEvents("/runs/below", belowPosition)).containsExactly("CREATE /runs/below/a");
         startWatch("/runs");
         assertThat(readPage("/runs", position).getAfterTxid()).isGreaterThan(position);
-    }
-
-    @Test
-    void needsFeatureVersion4() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V3);
-
-        assertRefused(ErrorKind.UNSUPPORTED, createStart("/runs"));
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -158,14 +157,6 @@ class DelegationTokensTest extends NamespaceFixture {
                 .isTrue();
 
         assertThat(image.getTrimmedContents()).isEqualTo(expectedContents);
-    }
-
-    @Test
-    void issuesNoTokenBeforeTheUpgradeIsFinalized() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V3);
-
-        assertError(useKerberos("alice"), new IssueToken(""), ErrorKind.IO, "finalize the upgrade");
     }
 
     private DelegationToken issueToken(String owner) {

@@ -5,7 +5,6 @@ import static org.keelfs.metadata.api.ErrorKind.ACCESS_DENIED;
 import static org.keelfs.metadata.api.ErrorKind.SNAPSHOT;
 import static org.keelfs.metadata.api.ErrorKind.SNAPSHOT_READ_ONLY;
 import static org.keelfs.metadata.api.ErrorKind.SPACE_QUOTA_EXCEEDED;
-import static org.keelfs.metadata.api.ErrorKind.UNSUPPORTED;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -48,15 +46,6 @@ class DirectorySnapshotCallsTest extends NamespaceFixture {
         makeDirectory("/r", 0777);
         call(new SetOwner("/r", "alice", null));
         call(new AllowSnapshots("/r"));
-    }
-
-    @Test
-    void needsFeatureVersion4() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V3);
-        makeDirectory("/other", 0755);
-
-        assertRefused(UNSUPPORTED, new AllowSnapshots("/other"));
     }
 
     @Test

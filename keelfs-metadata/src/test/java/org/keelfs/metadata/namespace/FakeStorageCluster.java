@@ -20,7 +20,6 @@ import org.keelfs.metadata.namespace.cluster.OpenBlockOperations;
 import org.keelfs.metadata.namespace.cluster.PipelinePlacement;
 import org.keelfs.metadata.namespace.cluster.ReplicaQueries;
 import org.keelfs.metadata.proto.ServiceState;
-import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
@@ -197,12 +196,6 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     public void cancelRecovery(long blockId) {
         cancelledBlockIds.add(blockId);
         recoveries.removeIf(recovery -> recovery.request().blockId() == blockId);
-    }
-
-    @Override
-    public void copyPrefix(
-            BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback) {
-        prefixCopies.add(holders -> callback.accept(new PrefixCopier.Result(holders, 0)));
     }
 
     @Override

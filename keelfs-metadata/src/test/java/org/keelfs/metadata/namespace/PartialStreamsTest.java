@@ -2,7 +2,6 @@ package org.keelfs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.token.BlockTokens;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientProfile;
@@ -194,26 +192,6 @@ class PartialStreamsTest extends NamespaceFixture {
         assertThat(submitRequest(0, BLOCK_SIZE))
                 .as("the repeated open, which waits")
                 .isInstanceOf(ClientException.class);
-    }
-
-    @Test
-    void journalsAnOpenFromBeforeFinalizationAfterIt() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.OLDEST_RUNNING);
-        failOver();
-        assertThat(open()).hasSize(1);
-        assertThat(canReadLaterRange()).isTrue();
-        replaceFile();
-        assertThat(open()).hasSize(BLOCK_COUNT);
-        simulation.runFor(Duration.ofSeconds(2));
-        assertThat(countOpenRecords()).isZero();
-
-        featureVersion.raiseTo(FeatureVersion.NEWEST);
-        simulation.runFor(Duration.ofSeconds(2));
-        failOver();
-        open();
-
-        assertThat(canReadLaterRange()).isFalse();
     }
 
     @ParameterizedTest

@@ -179,13 +179,13 @@ class ReplayTest extends NamespaceFixture {
         if (featureVersion.isAtLeast(FeatureVersion.NEWEST) && random.nextInt(20) == 0) {
             runObjectCalls(path);
         }
-        if (featureVersion.isAtLeast(FeatureVersion.DELEGATION_TOKENS) && random.nextInt(100) == 0) {
+        if (random.nextInt(100) == 0) {
             runTokenCalls();
         }
-        if (featureVersion.isAtLeast(FeatureVersion.DIRECTORY_SNAPSHOTS) && random.nextInt(30) == 0) {
+        if (random.nextInt(30) == 0) {
             runSnapshotCalls();
         }
-        if (featureVersion.isAtLeast(FeatureVersion.S3_OBJECTS) && random.nextInt(500) == 0) {
+        if (featureVersion.isAtLeast(FeatureVersion.NEWEST) && random.nextInt(500) == 0) {
             runCompactionCalls(path);
         }
         BlockVersion last = findLastBlock(path);
@@ -197,9 +197,6 @@ class ReplayTest extends NamespaceFixture {
         simulation.runFor(Duration.ofMillis(random.nextInt(100)));
         if (!cluster.recoveries.isEmpty() && random.nextBoolean()) {
             cluster.finishRecovery(1 + random.nextLong(BLOCK_SIZE));
-        }
-        if (!cluster.prefixCopies.isEmpty() && random.nextBoolean()) {
-            cluster.prefixCopies.remove().accept(random.nextBoolean() ? new int[] {0, 1} : new int[0]);
         }
     }
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.AttemptNumbers;
@@ -262,10 +261,8 @@ class RetriedCallsTest extends NamespaceFixture {
         assertThat(call(createAttempt(-1, 1, new CallOrigin(7, 0, 1)), delete)).isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
-    void runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds(int version) {
-        setFeatureVersion(version);
+    @Test
+    void runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds() {
         Rename rename = new Rename("/f", "/g");
         FileStatus status = call(createRoutedContext(7, 1), createRequest("/f", true));
         assertFails(RETRIABLE, submit(createRoutedContext(7, 2), createRequest("/f", true)));
@@ -310,16 +307,6 @@ class RetriedCallsTest extends NamespaceFixture {
         assertFails(RETRIABLE, submit(createRoutedContext(7, 2), mkdirs));
     }
 
-    @Test
-    void pairsACopyWithAnOriginalFromBeforeFinalization() {
-        setFeatureVersion(FeatureVersion.V3);
-        call(createRoutedContext(7, 1), createRequest("/f", true));
-        assertThat(image.getContents()).containsEntry("retry-routers", ByteString.EMPTY);
-        featureVersion.raiseTo(FeatureVersion.V4);
-
-        assertFails(RETRIABLE, submit(createRoutedContext(7, 2), createRequest("/f", true)));
-    }
-
     /** The first count evicts the outcome, and the second the client's mark too. */
     @ParameterizedTest
     @CsvSource({"1, 0, IO", "3, 0, IO", "1, 1, RETRIABLE", "3, 1, IO"})
@@ -354,9 +341,8 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0", "3, 100", "4, 0", "4, 100"})
-    void fencesEveryHedgedCopyOfARepeatedDelete(int version, int callIdGap) {
-        setFeatureVersion(version);
+    @ValueSource(ints = {0, 100})
+    void fencesEveryHedgedCopyOfARepeatedDelete(int callIdGap) {
         Delete delete = new Delete("/f", false);
         CallContext firstCopy = createRoutedContext(7, 1);
         call(createRoutedContext(7, 2), delete);
@@ -371,14 +357,11 @@ class RetriedCallsTest extends NamespaceFixture {
             assertFails(RETRIABLE, submit(copy, delete));
         }
 
-        assertThat(call(createRoutedContext(7, version == FeatureVersion.V3 ? 1 : 2), delete))
-                .isTrue();
+        assertThat(call(createRoutedContext(7, 2), delete)).isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
-    void runsOneOfTheHedgedCopiesAcrossAFailover(int version) {
-        setFeatureVersion(version);
+    @Test
+    void runsOneOfTheHedgedCopiesAcrossAFailover() {
         Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
         failOver();
         simulation.awaitResult(submit(createRoutedContext(7, 2), createRequest("/f", true)));
@@ -409,10 +392,8 @@ class RetriedCallsTest extends NamespaceFixture {
         assertThat(getStatus("/f").fileId()).isEqualTo(first.fileId());
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
-    void fencesTheHedgedCopyOfACallThatSafeModeRefused(int version) {
-        setFeatureVersion(version);
+    @Test
+    void fencesTheHedgedCopyOfACallThatSafeModeRefused() {
         Delete delete = new Delete("/f", false);
         CallContext copy = createRoutedContext(7, 1);
         cluster.safeMode = true;
@@ -428,10 +409,8 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     /** The provider's threads take the two call ids of an attempt in either order. */
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
-    void fencesTheHedgedCopyOfEveryRefusedAttempt(int version) {
-        setFeatureVersion(version);
+    @Test
+    void fencesTheHedgedCopyOfEveryRefusedAttempt() {
         Delete delete = new Delete("/f", false);
         List<CallContext> copies = new ArrayList<>();
         for (int index = 0; index <= 150; index++) {
@@ -448,37 +427,6 @@ class RetriedCallsTest extends NamespaceFixture {
         copies.forEach(copy -> assertFails(RETRIABLE, submit(copy, delete)));
 
         assertThat(exists("/f")).isTrue();
-    }
-
-    @Test
-    void fencesAtMostOneCallForEachRefusedCallBeforeFinalization() {
-        setFeatureVersion(FeatureVersion.V3);
-        Delete delete = new Delete("/f", false);
-        writeFile("/f", 1);
-        cluster.safeMode = true;
-        simulation.awaitResult(submit(createRoutedContext(7, 1), delete));
-        cluster.safeMode = false;
-
-        simulation.awaitResult(submit(createRoutedContext(7, 2), delete));
-        simulation.awaitResult(submit(createRoutedContext(7, 2), delete));
-
-        assertThat(exists("/f")).isFalse();
-    }
-
-    @Test
-    void keepsThePairingOfVersion3InACheckpoint() {
-        setFeatureVersion(FeatureVersion.V3);
-        Rename rename = new Rename("/f", "/g");
-        writeFile("/f", 1);
-        call(createRoutedContext(7, 1), rename);
-        CallContext copy = createRoutedContext(7, 2);
-        assertFails(RETRIABLE, submit(copy, rename));
-        failOver(StateImage.replay(records).copyThroughCheckpoint());
-
-        assertThat((Exception) simulation.awaitResult(submit(copy, rename)))
-                .hasMessageStartingWith("The call may still take effect");
-        assertFails(RETRIABLE, submit(createRoutedContext(7, 3), rename));
-        assertThat(call(createRoutedContext(7, 2), rename)).isFalse();
     }
 
     @Test
@@ -649,11 +597,6 @@ class RetriedCallsTest extends NamespaceFixture {
     private void leaveStartupSafeMode() {
         cluster.safeMode = false;
         startupCompletion.complete(true);
-    }
-
-    private void setFeatureVersion(int version) {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(version);
     }
 
     private void callAsOtherClients(int clientCount) {

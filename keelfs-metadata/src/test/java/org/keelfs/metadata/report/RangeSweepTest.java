@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.core.report.proto.SweepResult;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.RosterEdit;
@@ -166,22 +165,6 @@ class RangeSweepTest {
         assertThat(awaitMismatchedGroups(stream)).isEmpty();
         stream.sendEnd(0, node.getInventory(0));
         assertReportIsExact(stream);
-    }
-
-    @Test
-    void offersNoSweepToANodeOfThePreviousRelease() {
-        startUnloadedServer("4GiB");
-        cluster.simulation.getNetwork().setMaxWireVersion(node.machine, FeatureVersion.V3);
-        ScriptedStream stream = node.openStream(server);
-        sendGroups(stream, node);
-        stream.sendEnd(0, node.getInventory(0));
-
-        loadServer();
-
-        assertReportIsExact(stream);
-        assertThat(stream.welcome.getRangeBits()).isZero();
-        assertThat(stream.lastKnownStamp).isEqualTo(-1);
-        assertThat(stream.bufferedChunkNumber).isZero();
     }
 
     @Test

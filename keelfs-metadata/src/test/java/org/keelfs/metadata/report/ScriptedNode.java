@@ -85,8 +85,14 @@ public final class ScriptedNode {
                                         lastRefusal = reply.getRefusal();
                                         if (reply.getActive()) {
                                             namespaceId = reply.getNamespaceId();
-                                            highestPosition = ReportProtocols.mergePositions(
-                                                    highestPosition, reply.getPosition());
+                                            LogPosition position = reply.getPosition();
+                                            boolean isNewEpoch = position.getEpoch() > highestPosition.getEpoch();
+                                            highestPosition = ReportProtocols.mergePositions(highestPosition, position);
+                                            if (isNewEpoch) {
+                                                highestPosition = highestPosition.toBuilder()
+                                                        .setEpochId(position.getEpochId())
+                                                        .build();
+                                            }
                                         }
                                     }
 

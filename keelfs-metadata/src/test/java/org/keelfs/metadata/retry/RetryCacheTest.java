@@ -138,19 +138,6 @@ class RetryCacheTest {
     }
 
     @Test
-    void cacheOnTheHeapTakesAnyNumberOfClients() {
-        int capacity = 1 << 15;
-        RetryCache heapCache = RetryCache.createOnHeap(capacity);
-        for (int clientId = 0; clientId < 40 * capacity; clientId++) {
-            heapCache.putOutcome(
-                    createHashedIdentity(clientId, 0).toBuilder().setRouterId(1).build(), OUTCOME);
-        }
-
-        assertThat(heapCache.findOutcome(createHashedIdentity(39 * capacity, 0)))
-                .isEqualTo(OUTCOME);
-    }
-
-    @Test
     void keepsTheMarkOfAClientThatKeepsMakingChanges() {
         cache.setCapacity(10);
         for (int callId = 0; callId < 100; callId++) {

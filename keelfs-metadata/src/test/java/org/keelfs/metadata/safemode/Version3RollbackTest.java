@@ -8,11 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.keelfs.metadata.report.BlockCluster;
 import org.keelfs.metadata.report.BlockServer;
 import org.keelfs.metadata.report.ScriptedNode;
-import org.keelfs.metadata.upgrade.UpgradeSettings;
 
+/** The nodes know transaction ids but no change, as after a migration from feature version 3. */
 class Version3RollbackTest {
-    private final BlockCluster cluster =
-            new BlockCluster(1, 3, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
+    private final BlockCluster cluster = new BlockCluster(1, 3, 3, Map.of());
     private final ScriptedNode node = cluster.nodes.get(0);
 
     @Test

@@ -9,7 +9,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ConfirmOrder;
-import org.keelfs.core.order.proto.CopyPrefixOrder;
 import org.keelfs.core.order.proto.DeleteOrder;
 import org.keelfs.core.order.proto.FenceOrder;
 import org.keelfs.core.order.proto.FinalizeOrder;
@@ -103,7 +102,6 @@ public final class OrderExecutor {
             }
             case FENCE -> runRecoveryTask(() -> fenceReplica(order.getFence()), addSessionId(callback));
             case FINALIZE -> startFinalization(order.getFinalize(), callback);
-            case COPY_PREFIX -> runRecoveryTask(() -> copyPrefix(order.getCopyPrefix()), callback);
             case QUERY_LENGTH ->
                 runTask(queryWorkers, () -> queryLength(order.getQueryLength()), addSessionId(callback));
             case EXTEND -> copies.startExtension(order.getExtend(), callback);
@@ -270,18 +268,6 @@ public final class OrderExecutor {
                             + " and at least " + version.getLength() + " bytes, found " + prefix);
         }
         return prefix.length();
-    }
-
-    private OrderResult copyPrefix(CopyPrefixOrder order) throws IOException {
-        ReplicaVersion source = order.getSource();
-        ReplicaVersion target = order.getTarget();
-        store.copyPrefix(
-                source.getBlockId(),
-                source.getGenerationStamp(),
-                target.getLength(),
-                target.getBlockId(),
-                target.getGenerationStamp());
-        return DONE;
     }
 
     private void runRecoveryTask(StoreTask task, Consumer<OrderResult> callback) {

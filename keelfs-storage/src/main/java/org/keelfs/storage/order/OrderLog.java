@@ -85,7 +85,6 @@ public final class OrderLog {
                 List.of(OrderProtocol.createVersion(
                         order.getFence().getBlockId(), order.getFence().getRecoveryStamp(), 0));
             case FINALIZE -> List.of(order.getFinalize().getReplica());
-            case COPY_PREFIX -> List.of(order.getCopyPrefix().getTarget());
             case EXTEND -> List.of(order.getExtend().getReplica());
             case MEASURE_PREFIX ->
                 List.of(OrderProtocol.createVersion(order.getMeasurePrefix().getBlockId(), 0, 0));

@@ -107,13 +107,6 @@ public interface ReplicaStore extends ReplicaInventory {
     }
 
     /**
-     * Copies the verified first {@code length} bytes of the replica with exactly {@code sourceStamp} to a
-     * synced, finalized replica of another block. Repeatable.
-     */
-    Replica copyPrefix(long sourceBlockId, long sourceStamp, long length, long targetBlockId, long targetStamp)
-            throws IOException;
-
-    /**
      * Moves the replica with exactly {@code generationStamp} to its volume's trash, with its duplicates, and
      * stops its writer. The move is not synced: after a power loss the replica may be reported again.
      */

@@ -361,45 +361,6 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
-    public Replica copyPrefix(long sourceBlockId, long sourceStamp, long length, long targetBlockId, long targetStamp)
-            throws IOException {
-        try (DiskReplicaReader source = DiskReplicaReader.open(catalog, sourceBlockId, sourceStamp, sourceStamp)) {
-            if (length < 0
-                    || length
-                            > Math.min(source.getReplica().length(), getMaxPrefixLength(sourceBlockId, sourceStamp))) {
-                throw new ReplicaException(Reason.MISMATCH, source.getReplica() + " has no prefix of length " + length);
-            }
-            if (inventory.getVolumes().stream().noneMatch(volume -> volume.state() == VolumeState.HEALTHY)) {
-                return copyPrefixIntoReserve(source, length, targetBlockId, targetStamp);
-            }
-            try (ReplicaWriter target = createCopy(targetBlockId, targetStamp, source.getChecksumFormat())) {
-                return copyAndFinalize(source, length, target, () -> {});
-            }
-        }
-    }
-
-    /** Uses the volume of {@code source}, which regains the space when the server deletes the source or the unused copy. */
-    private Replica copyPrefixIntoReserve(DiskReplicaReader source, long length, long targetBlockId, long targetStamp)
-            throws IOException {
-        inventory.requireScanned();
-        Volume volume = catalog.getVolume(source.getReplica());
-        long copyBytes = volume.getReserveCopyBytes().addAndGet(length);
-        try {
-            if (!volume.runChecked(() -> volume.getMonitor().fitsInReserve(copyBytes))) {
-                throw new ReplicaException(
-                        Reason.NO_SPACE,
-                        "Volume " + volume.getIndex() + " is full, and its reserve has no room for copies of "
-                                + copyBytes + " bytes");
-            }
-            try (ReplicaWriter target = startCopy(volume, targetBlockId, targetStamp, source.getChecksumFormat())) {
-                return copyAndFinalize(source, length, target, () -> {});
-            }
-        } finally {
-            volume.getReserveCopyBytes().addAndGet(-length);
-        }
-    }
-
-    @Override
     public void deleteReplica(long blockId, long generationStamp) throws IOException {
         deleteReplica(blockId, generationStamp, /* isDurable= */ false);
     }
@@ -495,14 +456,6 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     @Override
     public void close() throws IOException {
         volumeSet.close();
-    }
-
-    /** Bytes that were appended without a new stamp may be those of a failed append, which a later one has replaced on other nodes. */
-    private long getMaxPrefixLength(long blockId, long stamp) {
-        OpenReplica open = catalog.findOpenReplica(blockId);
-        return open != null && open.getName().generationStamp() == stamp
-                ? open.getName().length()
-                : Long.MAX_VALUE;
     }
 
     /** A failed move does not fail the append, which can still use the volume's reserve. */

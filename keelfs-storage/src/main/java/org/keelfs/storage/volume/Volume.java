@@ -8,7 +8,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
@@ -44,7 +43,6 @@ final class Volume {
     private final Executor worker;
     private final AtomicBoolean checkPending = new AtomicBoolean();
     private final AtomicInteger writerCount = new AtomicInteger();
-    private final AtomicLong reserveCopyBytes = new AtomicLong();
     private final Queue<Closeable> heldFiles = new ConcurrentLinkedQueue<>();
     private volatile boolean installed;
 
@@ -77,11 +75,6 @@ final class Volume {
 
     AtomicInteger getWriterCount() {
         return writerCount;
-    }
-
-    /** Returns the total length of the running prefix copies that use the reserve. */
-    AtomicLong getReserveCopyBytes() {
-        return reserveCopyBytes;
     }
 
     int getIndex() {

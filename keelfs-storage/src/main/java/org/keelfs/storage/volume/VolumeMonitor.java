@@ -173,13 +173,6 @@ final class VolumeMonitor {
         return readSpace().availableBytes() <= 2 * PROBE_BYTES;
     }
 
-    /** Returns whether half of the reserve, which open replicas need, stays free after {@code byteCount} more bytes. It purges the trash first. */
-    boolean fitsInReserve(long byteCount) throws IOException {
-        refreshSpace(0);
-        Disk.Space space = readSpace();
-        return space.availableBytes() - byteCount >= getReservedBytes(space) / 2;
-    }
-
     private void handleTimeout() {
         retireVolume(VolumeState.TIMED_OUT, "a disk operation exceeded " + diskTimeout.toMillis() + " ms");
     }

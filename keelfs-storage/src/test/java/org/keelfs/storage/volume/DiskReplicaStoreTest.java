@@ -250,15 +250,6 @@ final class DiskReplicaStoreTest {
     }
 
     @Test
-    void copiesUnalignedPrefixToAnotherBlock() throws IOException {
-        fixture.writeFinalized(BLOCK_ID, 1, CONTENTS);
-
-        assertThat(store.copyPrefix(BLOCK_ID, 1, 700, 4, 2)).isEqualTo(store.copyPrefix(BLOCK_ID, 1, 700, 4, 2));
-        assertThat(fixture.readBlock(4)).isEqualTo(PREFIX);
-        assertThat(fixture.readBlock(BLOCK_ID)).isEqualTo(CONTENTS);
-    }
-
-    @Test
     void restoresDeletedReplicaUntilRetentionEnds() throws IOException {
         Replica replica = fixture.writeFinalized(BLOCK_ID, 2, CONTENTS);
         assertRefused(Reason.MISMATCH, () -> store.deleteReplica(BLOCK_ID, 1));

@@ -11,7 +11,6 @@ import java.util.random.RandomGenerator;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.token.InvalidTokenException;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.transfer.TransferSettings;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.CallOrigin;
@@ -113,7 +112,6 @@ final class ClusterClient {
         return nextCallId++;
     }
 
-    /** A {@code requestHash} other than 0 needs feature version 3. */
     <R> CompletableFuture<R> call(ClientRequest<R> request, int callId, int requestHash) {
         if (random.nextInt(8) == 0) {
             // Like a new client, which may reach a deposed server first.
@@ -200,11 +198,9 @@ final class ClusterClient {
         return cluster.serverMachines.get(serverIndex);
     }
 
-    /** Returns the retry cache's committed position, or {@code NO_POSITION} while a server would announce none. */
+    /** Returns the retry cache's committed position. */
     long getRetryCachePosition() {
-        return reference.state.features().getVersion().isAtLeast(FeatureVersion.ROUTER_BINDINGS)
-                ? reference.state.namespace().getRetryCache().getPosition()
-                : CallOrigin.NO_POSITION;
+        return reference.state.namespace().getRetryCache().getPosition();
     }
 
     <R> CompletableFuture<R> sendUntilAnswered(

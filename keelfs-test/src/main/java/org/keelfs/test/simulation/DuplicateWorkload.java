@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.time.Duration;
@@ -31,7 +30,7 @@ final class DuplicateWorkload {
     /** Above the hashes of {@link #reuseCallId}. */
     private static final int FIRST_HEDGED_REQUEST_HASH = 3;
 
-    private static final int MAX_VERSION_3_COPY_DISTANCE = 64;
+    private static final int MAX_COPY_DISTANCE = 128;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -45,7 +44,7 @@ final class DuplicateWorkload {
         long position = client.getRetryCachePosition();
         return switch (random.nextInt(5)) {
             case 0 -> reuseCallId(client);
-            case 1 -> position == NO_POSITION ? delayAttempt(client) : delayHedgedCopy(client, position);
+            case 1 -> delayHedgedCopy(client, position);
             default -> delayAttempt(client);
         };
     }
@@ -54,7 +53,7 @@ final class DuplicateWorkload {
     private CompletableFuture<?> delayHedgedCopy(ClusterClient client, long position) {
         int callId = client.allocateCallId();
         int requestHash = FIRST_HEDGED_REQUEST_HASH + callId;
-        int distance = random.nextInt(2 * MAX_VERSION_3_COPY_DISTANCE);
+        int distance = random.nextInt(MAX_COPY_DISTANCE);
         return client.sendUntilAnswered(DELETE, callId, new CallOrigin(requestHash, 0, 0, 1, position), 0)
                 .thenCompose(_ -> {
                     IntStream.range(0, distance).forEach(_ -> client.allocateCallId());

@@ -9,7 +9,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientRequest.ReadChanges;
 import org.keelfs.metadata.feed.proto.ChangeEvent;
 import org.keelfs.metadata.feed.proto.ChangePage;
@@ -56,9 +55,6 @@ final class FeedWorkload {
     }
 
     CompletableFuture<?> runOperation(ClusterClient client) {
-        if (!reference.state.features().getVersion().isAtLeast(FeatureVersion.CHANGE_FEED)) {
-            return Futures.DONE;
-        }
         if (mirror != null
                 && pageCount % PAGES_PER_STALL == 0
                 && namespace.getChangeFeed().getOldestTxid() <= position + 1) {

@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.Done;
@@ -50,9 +49,6 @@ final class ObjectWorkload {
     }
 
     CompletableFuture<?> runOperation(ClusterClient client) {
-        if (!reference.state.features().getVersion().isAtLeast(FeatureVersion.S3_OBJECTS)) {
-            return Futures.DONE;
-        }
         if (!reference.state.namespace().getS3Registry().isBucketDirectory(BUCKET)) {
             return client.call(new ClientRequest.Mkdirs(BUCKET, 0755, true))
                     .thenRun(() -> operator.addBucket("bucket", BUCKET));

@@ -145,8 +145,8 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A partial open is not journaled",
                     "metadata.namespace.location.PartialOpenLog",
-                    "if (canAppend()) {",
-                    "if (false) {"),
+                    "if (isForgotten(key) ||",
+                    "if (true ||"),
             new PlantedBug(
                     "A partial open is forgotten without a trace",
                     "metadata.namespace.PartialOpenTable",

@@ -71,7 +71,7 @@ enum Profile {
                     POWER_LOSS_DURING_WRITE,
                     ISOLATION_FROM_SERVERS,
                     PLANNED_FAILOVER),
-            List.of("edit APPEND", "edit RESERVE_BLOCK", "order COPY_PREFIX", "edit TRUNCATE")),
+            List.of("edit APPEND", "edit TRUNCATE")),
     TRIM(
             List.of(Operation.SET_REPLICATION, Operation.WRITE),
             List.of(

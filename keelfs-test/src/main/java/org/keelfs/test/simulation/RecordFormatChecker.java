@@ -12,30 +12,12 @@ final class RecordFormatChecker {
     /** {@code version} is the feature version after {@code record} was applied. */
     static void checkRecord(EditRecord record, FeatureVersion version) {
         check(
-                version.isAtLeast(FeatureVersion.V4) || !hasVersion4Field(record),
-                "a record below feature version 4 has a field of version 4: %s",
+                version.isAtLeast(FeatureVersion.V5) || !hasVersion5Field(record),
+                "a record below feature version 5 has a field of version 5: %s",
                 record);
     }
 
-    private static boolean hasVersion4Field(EditRecord record) {
-        return record.getFeatureVersion() >= FeatureVersion.V4
-                || record.getNamespace().hasPartialOpen()
-                || record.getNamespace().hasStartUpload()
-                || record.getNamespace().hasCommitObject()
-                || record.getNamespace().hasMarkDirectory()
-                || record.getNamespace().hasSnapshot()
-                || record.getNamespace().hasCompactObject()
-                || record.getNamespace().hasPostponeCompaction()
-                || record.getNamespace().hasUpdateWatches()
-                || record.getNamespace().hasSetSchedule()
-                || record.hasS3Registry()
-                || record.getRoster().hasReplicaBounds()
-                || record.getRoster().hasFailed()
-                || record.getNamespace().hasIssueToken()
-                || record.getEpochId() != 0
-                || record.getSafeMode().hasRestoreFinished()
-                || record.getSafeMode().hasHistoryDiscarded()
-                || record.getNamespace().getFinishRecovery().getPinsStamp()
-                || record.getCall().getBoundRouterId() != 0;
+    private static boolean hasVersion5Field(EditRecord record) {
+        return record.getFeatureVersion() >= FeatureVersion.V5;
     }
 }

@@ -100,10 +100,6 @@ final class ReferenceState {
         }
         checkStream(record);
         endWriter(edit);
-        long copyBlockId = edit.hasReplaceBlock()
-                ? edit.getReplaceBlock().getReservedBlockId()
-                : edit.getTruncate().getReservedBlockId();
-        byte[] copiedContent = copyBlockId == 0 ? null : findCopiedContent(edit);
         if (edit.hasSetReplication()) {
             noteRaisedTarget(
                     edit.getSetReplication().getInode(),
@@ -116,9 +112,8 @@ final class ReferenceState {
                             .getInodes()
                             .getReplication(edit.getConcat().getInode()));
         }
-        List<BlockVersion> blocksBeforeCut = edit.hasTruncate() && copyBlockId == 0
-                ? getBlocks(edit.getTruncate().getInode())
-                : null;
+        List<BlockVersion> blocksBeforeCut =
+                edit.hasTruncate() ? getBlocks(edit.getTruncate().getInode()) : null;
         state.apply(record);
         recordCount++;
         if (blocksBeforeCut != null) {
@@ -128,12 +123,6 @@ final class ReferenceState {
                 .filter(facts -> state.blocks().isSealed(facts.blockId))
                 .forEach(facts -> facts.seal(state.blocks().getLength(facts.blockId)));
         beginWriter(edit, record.getCall().getClientIdLow());
-        if (copiedContent != null) {
-            BlockFacts facts = getFacts(copyBlockId);
-            facts.contentVersions.set(0, copiedContent);
-
-            facts.endWriter(state.blocks().getLength(facts.blockId), List.of());
-        }
         if (edit.hasSetReplication() || edit.hasTruncate() || edit.hasConcat() || edit.hasReclaim()) {
             getLiveBlocks()
                     .forEach(facts -> facts.lowestReplication =
@@ -238,7 +227,6 @@ final class ReferenceState {
                 addBlock(
                         newId,
                         requireNonNull(writersByInode.get(edit.getAddBlock().getInode())));
-            case RESERVE_BLOCK -> addBlock(newId, "");
             case APPEND -> {
                 AppendEdit append = edit.getAppend();
                 String streamName = BlockFacts.formatStreamName(append.getClientName(), clientId);
@@ -256,24 +244,6 @@ final class ReferenceState {
         BlockFacts facts = new BlockFacts(blockId, state.blocks().getReplication(blockId));
         facts.beginWriter(writer);
         check(factsByBlockId.put(blockId, facts) == null, "I6: block id %d was issued twice", blockId);
-    }
-
-    /** Returns the content of the block that {@code edit} replaces by a reserved block. */
-    private byte[] findCopiedContent(NamespaceEdit edit) {
-        return edit.hasReplaceBlock()
-                ? getFacts(edit.getReplaceBlock().getBlockId()).getContent()
-                : findTruncatedContent(edit.getTruncate());
-    }
-
-    private byte[] findTruncatedContent(TruncateEdit edit) {
-        long endOffset = 0;
-        for (BlockVersion block : getBlocks(edit.getInode())) {
-            endOffset += block.length();
-            if (endOffset >= edit.getNewLength()) {
-                return getFacts(block.blockId()).getContent();
-            }
-        }
-        throw new AssertionError("the file does not reach the length in " + edit);
     }
 
     private void updateViews(String path, List<FileView> views) {

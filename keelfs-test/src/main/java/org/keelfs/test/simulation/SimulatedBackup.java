@@ -17,6 +17,8 @@ import org.keelfs.journal.proto.BackupManifest;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.protocol.Positions;
+import org.keelfs.metadata.editlog.EditRecords;
+import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.restore.RestoreRecords;
 import org.keelfs.sim.SimulatedNode;
 
@@ -46,6 +48,38 @@ record SimulatedBackup(BackupManifest manifest, List<List<Batch>> logFiles) {
                     .setLogFileCount(logFiles.size())
                     .build();
             return new SimulatedBackup(manifest, logFiles);
+        }
+    }
+
+    /** Returns this backup with {@code version} in its upgrade records, so that its records are replayed as those of an earlier release. */
+    SimulatedBackup withFeatureVersion(int version) {
+        return new SimulatedBackup(
+                manifest,
+                logFiles.stream()
+                        .map(batches -> batches.stream()
+                                .map(batch -> replaceFeatureVersion(batch, version))
+                                .toList())
+                        .toList());
+    }
+
+    private static Batch replaceFeatureVersion(Batch batch, int version) {
+        Batch.Builder replaced = batch.toBuilder();
+        for (int index = 0; index < batch.getRecordsCount(); index++) {
+            EditRecord record = parseRecord(batch.getRecords(index));
+            if (record.hasFeatureVersion()) {
+                replaced.setRecords(
+                        index,
+                        record.toBuilder().setFeatureVersion(version).build().toByteString());
+            }
+        }
+        return replaced.build();
+    }
+
+    private static EditRecord parseRecord(ByteString bytes) {
+        try {
+            return EditRecords.parseRecord(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

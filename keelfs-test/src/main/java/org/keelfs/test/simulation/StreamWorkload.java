@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.reader.ReaderTracker;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientProfile;
@@ -98,7 +97,6 @@ final class StreamWorkload {
 
     private CompletableFuture<?> openStream(ClusterClient client, String path) {
         long startSequence = reference.getRecordCount();
-        boolean finalized = reference.state.features().getVersion().isAtLeast(FeatureVersion.PARTIAL_OPENS);
         boolean whole = client.getProfile().usesHadoopLibrary() && random.nextInt(5) == 0;
         long wholeLength =
                 client.getProfile().needsExactRanges() ? GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH : 640L << 20;
@@ -109,15 +107,12 @@ final class StreamWorkload {
             if (located.fileLength() <= 1) {
                 return;
             }
-            // docs/reference/limits.md excludes the opens from before finalization, which are only in memory.
-            if (whole || finalized) {
-                if (streams.size() == MAX_STREAM_COUNT) {
-                    streams.remove(random.nextInt(MAX_STREAM_COUNT));
-                }
-                StreamChecker checker = new StreamChecker(
-                        reference, path, startSequence, located, () -> !whole && mayFail(client, key));
-                streams.add(new StreamModel(client, open, located, checker));
+            if (streams.size() == MAX_STREAM_COUNT) {
+                streams.remove(random.nextInt(MAX_STREAM_COUNT));
             }
+            StreamChecker checker =
+                    new StreamChecker(reference, path, startSequence, located, () -> !whole && mayFail(client, key));
+            streams.add(new StreamModel(client, open, located, checker));
         });
     }
 

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.CancelToken;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
@@ -35,9 +34,6 @@ final class TokenWorkload {
     }
 
     CompletableFuture<?> runOperation(ClusterClient client) {
-        if (!reference.state.features().getVersion().isAtLeast(FeatureVersion.DELEGATION_TOKENS)) {
-            return CompletableFuture.completedFuture(null);
-        }
         if (validTokens.isEmpty() || random.nextInt(4) == 0) {
             return callAs(client, KERBEROS, new IssueToken(SimulatedCluster.SUPERUSER))
                     .thenAccept(validTokens::add);

@@ -16,7 +16,7 @@ import org.apache.commons.io.file.PathUtils;
 record PreviousRelease(Path home) {
     static final int PORT_COUNT = 50;
 
-    private static final String COMMIT = "a4c0e4ef";
+    private static final String COMMIT = "598b69a9";
     private static final Duration PROGRAM_TIMEOUT = Duration.ofMinutes(15);
 
     /** Uses the checkout or installation that the property {@code keelfs.previous-release} names, if it is set. */

@@ -20,7 +20,7 @@ import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.test.journal.StoredContents;
 
-/** The previous release runs a cluster that was never finalized at version 3. */
+/** The previous release runs a cluster that was never finalized at version 4. */
 @Timeout(1200)
 class UnfinalizedClusterIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -38,7 +38,7 @@ class UnfinalizedClusterIT {
                     "start",
                     "--base-port=" + ports.getFirstPort(),
                     "--storage-nodes=3",
-                    "--set=" + OLD_VERSION_SETTING + "=2");
+                    "--set=" + OLD_VERSION_SETTING + "=3");
             Path file = ClusterOptions.getConfigurationFile(directory);
             Files.write(
                     file,
@@ -57,7 +57,7 @@ class UnfinalizedClusterIT {
                         await().atMost(TIMEOUT).until(() -> node.getState() == NodeProcess.State.STOPPED);
                         assertThat(node.getLogFile())
                                 .content()
-                                .contains(FeatureVersion.describeRefusedCluster(FeatureVersion.V2));
+                                .contains(FeatureVersion.describeRefusedCluster(FeatureVersion.V3));
                         previous.runCommand(directory, "cluster", "restart", name);
                         previous.runCommand(directory, "admin", "wait-healthy", "--timeout=2m");
                     }
@@ -70,7 +70,7 @@ class UnfinalizedClusterIT {
                     contents.verify();
                     assertThat(runSuccessfully(cluster, "admin", "upgrade", "status")
                                     .output())
-                            .contains("3; not finalized");
+                            .contains("4; not finalized");
                 } finally {
                     cluster.stop();
                 }

@@ -179,7 +179,7 @@ class UpgradeIT {
         startNode("storage-0", Release.PREVIOUS);
         startNode("router-0", Release.PREVIOUS);
         await().atMost(TIMEOUT).until(() -> readLog("router-0").contains("upgrade the router"));
-        await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 4, expected 1"));
+        await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 5, expected 1"));
         await().atMost(TIMEOUT)
                 .until(() -> readLog("storage-0")
                         .contains("supports only feature version " + FeatureVersion.OLDEST_RUNNING));

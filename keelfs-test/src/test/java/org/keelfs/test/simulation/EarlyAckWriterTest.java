@@ -13,7 +13,6 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
-import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -24,20 +23,16 @@ class EarlyAckWriterTest {
 
     @ParameterizedTest
     @CsvSource({
-        "4, go-hdfs-x7Kq, true",
-        "4, hdfs_native_client-5c0d9a1e-7b52-4c1f-9d0a-3f6e2b8c4a71, true",
-        "4, " + PLUGIN_NAME + ", true",
-        "4, DFSClient_NONMAPREDUCE_-77_1, false",
-        "4, DFSClient_keelfs-marked-flushes2_-77_1, false",
-        "4, libhdfs3_client_random_1, false",
-        "4, 5c0d9a1e-7b52-4c1f-9d0a-3f6e2b8c4a71, false",
-        "3, go-hdfs-x7Kq, false",
-        "3, " + PLUGIN_NAME + ", false"
+        "go-hdfs-x7Kq, true",
+        "hdfs_native_client-5c0d9a1e-7b52-4c1f-9d0a-3f6e2b8c4a71, true",
+        PLUGIN_NAME + ", true",
+        "DFSClient_NONMAPREDUCE_-77_1, false",
+        "DFSClient_keelfs-marked-flushes2_-77_1, false",
+        "libhdfs3_client_random_1, false",
+        "5c0d9a1e-7b52-4c1f-9d0a-3f6e2b8c4a71, false"
     })
-    void onlyKnownWritersGetEarlyAcksFromVersion4(String version, String clientName, boolean expected)
-            throws IOException {
-        ScriptedCluster cluster =
-                new ScriptedCluster(1, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), version));
+    void onlyKnownWritersGetEarlyAcks(String clientName, boolean expected) throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
         LocatedBlock block = startFile(cluster, clientName);
         BlockTokens tokens = new BlockTokens(
                 SimulatedCluster.SECRET,

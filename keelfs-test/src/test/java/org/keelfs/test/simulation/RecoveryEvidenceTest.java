@@ -13,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,17 +41,14 @@ class RecoveryEvidenceTest {
     private static final String GO_CLIENT = "go-hdfs-1";
     private static final String RUST_CLIENT = "hdfs_native_client-1";
 
-    private static final String VERSION_3 = "version-3";
-
     private ScriptedCluster cluster;
     private OpenFile file;
     private long blockId;
     private long stamp;
 
     @BeforeEach
-    void startCluster(TestInfo test) {
-        cluster = new ScriptedCluster(
-                1, 5, test.getTags().contains(VERSION_3) ? Map.of("upgrade.initial-feature-version", "3") : Map.of());
+    void startCluster() {
+        cluster = new ScriptedCluster(1, 5, Map.of());
         file = cluster.createFile("/file", 3, 0, 1, 2);
         blockId = file.block().blockId();
         stamp = file.block().generation();
@@ -251,44 +246,46 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    void closesAnUnusedAppendOnTwoRestartedMembersBeforeFinalization() throws IOException {
-        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "3"));
-        upgraded.writeFile("/file", 3, 0, 1, 2);
-        upgraded.getStorageNode(0).crash();
-        upgraded.getStorageNode(1).crash();
-        upgraded.nodes.startStoppedNodes();
-        upgraded.runSeconds(5);
-        upgraded.call(new ClientRequest.Append("/file", GO_CLIENT, false));
-        upgraded.getStorageNode(2).crash();
+    void closesAnUnusedAppendOnTwoRestartedMembers() throws IOException {
+        ScriptedCluster restarted = new ScriptedCluster(1, 5, Map.of());
+        restarted.writeFile("/file", 3, 0, 1, 2);
+        restarted.getStorageNode(0).crash();
+        restarted.getStorageNode(1).crash();
+        restarted.nodes.startStoppedNodes();
+        restarted.runSeconds(5);
+        restarted.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        restarted.getStorageNode(2).crash();
 
-        upgraded.call(new ClientRequest.RecoverLease("/file", "other"));
-        upgraded.runSeconds(15);
+        restarted.call(new ClientRequest.RecoverLease("/file", "other"));
+        restarted.runSeconds(15);
 
-        upgraded.assertClosedWithLength("/file", ScriptedCluster.BLOCK_LENGTH);
+        restarted.assertClosedWithLength("/file", ScriptedCluster.BLOCK_LENGTH);
     }
 
     @Test
-    void distrustsTwoOldDisksFromBeforeAnAppendBeforeFinalization() throws IOException {
-        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "3"));
-        upgraded.writeFile("/file", 3, 0, 1, 2);
-        BlockVersion block = upgraded.call(new ClientRequest.Append("/file", GO_CLIENT, false))
+    void distrustsTwoOldDisksFromBeforeAnAppend() throws IOException {
+        ScriptedCluster restarted = new ScriptedCluster(1, 5, Map.of());
+        restarted.writeFile("/file", 3, 0, 1, 2);
+        BlockVersion block = restarted
+                .call(new ClientRequest.Append("/file", GO_CLIENT, false))
                 .lastBlock()
                 .block();
-        ReplicaWriter writer = upgraded.getStore(upgraded.getStorageNode(2))
+        ReplicaWriter writer = restarted
+                .getStore(restarted.getStorageNode(2))
                 .resumeReplica(block.blockId(), block.generation(), block.generation(), block.length(), block.length());
         ScriptedCluster.writeBytes(writer, block.blockId(), 2 * ScriptedCluster.BLOCK_LENGTH);
         writer.sync();
-        List.of(0, 1, 2).forEach(index -> upgraded.getStorageNode(index).crash());
-        upgraded.nodes.startNode(upgraded.getStorageNode(0));
-        upgraded.nodes.startNode(upgraded.getStorageNode(1));
-        upgraded.runSeconds(5);
+        List.of(0, 1, 2).forEach(index -> restarted.getStorageNode(index).crash());
+        restarted.nodes.startNode(restarted.getStorageNode(0));
+        restarted.nodes.startNode(restarted.getStorageNode(1));
+        restarted.runSeconds(5);
 
-        upgraded.call(new ClientRequest.RecoverLease("/file", "other"));
-        upgraded.runSeconds(15);
-        upgraded.nodes.startStoppedNodes();
-        upgraded.runSeconds(15);
+        restarted.call(new ClientRequest.RecoverLease("/file", "other"));
+        restarted.runSeconds(15);
+        restarted.nodes.startStoppedNodes();
+        restarted.runSeconds(15);
 
-        upgraded.assertClosedWithLength("/file", 2 * ScriptedCluster.BLOCK_LENGTH);
+        restarted.assertClosedWithLength("/file", 2 * ScriptedCluster.BLOCK_LENGTH);
     }
 
     @Test
@@ -820,11 +817,10 @@ class RecoveryEvidenceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, go-hdfs-1, 1", "3, go-hdfs-1, 1", "4, DFSClient_1, 0", "3, DFSClient_1, 0"})
-    void maintenanceForeseesThatTwoRestartedMembersCannotAnswerForAGoAppend(
-            String featureVersion, String clientName, int expectedCount) throws IOException {
-        ScriptedCluster restarted =
-                new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", featureVersion));
+    @CsvSource({"go-hdfs-1, 1", "DFSClient_1, 0"})
+    void maintenanceForeseesThatTwoRestartedMembersCannotAnswerForAGoAppend(String clientName, int expectedCount)
+            throws IOException {
+        ScriptedCluster restarted = new ScriptedCluster(1, 5, Map.of());
         restarted.writeFile("/file", 3, 0, 1, 2);
         restarted.runSeconds(1);
         restarted.call(new ClientRequest.Append("/file", clientName, false));
@@ -892,39 +888,6 @@ class RecoveryEvidenceTest {
         assertThat(getLastBlockNodes()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    @Tag(VERSION_3)
-    void servesNoReplicaOfAFailedAppendAfterAnAppendOfTheSameLength(boolean restartsServers) throws IOException {
-        closeFailedAppendAsLost();
-        if (restartsServers) {
-            // An append that commits no stamp must not clear the block's flag.
-            cluster.call(new ClientRequest.Append("/file", "DFSClient_1", false));
-            cluster.call(new ClientRequest.Complete("/file", 0, "DFSClient_1", new BlockVersion(blockId, stamp, 700)));
-            cluster.restartServers();
-            cluster.runSeconds(10);
-        }
-        long appendedBlockId = appendDifferentBytes(1400);
-        cluster.runSeconds(30);
-        // No trim can remove the divergent replica while the other holders are stopped.
-        cluster.findHolders(appendedBlockId).forEach(SimulatedNode::crash);
-
-        cluster.nodes.startNode(cluster.getStorageNode(0));
-        cluster.runSeconds(2);
-
-        assertThat(getLastBlockNodes()).map(NodeLocation::name).doesNotContain("storage-0");
-        cluster.nodes.startStoppedNodes();
-        cluster.runSeconds(30);
-        byte[] expected = ScriptedCluster.createContents(blockId + 1, 1400);
-        System.arraycopy(ScriptedCluster.createContents(blockId, 700), 0, expected, 0, 700);
-        cluster.assertReplicas(appendedBlockId, 3, expected);
-        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false))
-                        .lastBlock()
-                        .block()
-                        .blockId())
-                .isEqualTo(appendedBlockId);
-    }
-
     @Test
     void neverReopensTheBlockOfAnAppendThatWasDeclaredLost() throws IOException {
         closeFailedAppendAsLost();
@@ -937,19 +900,6 @@ class RecoveryEvidenceTest {
         assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
                         .fileLength())
                 .isEqualTo(700);
-    }
-
-    @Test
-    @Tag(VERSION_3)
-    void servesNoBlockFromAFinalizedReplicaOfAFailedAppend() throws IOException {
-        closeFailedAppendAsLost();
-        long appendedBlockId = appendDifferentBytes(1000);
-        cluster.runSeconds(30);
-        cluster.killAndDeclareLost(cluster.findHolders(appendedBlockId).toArray(SimulatedNode[]::new));
-        cluster.nodes.startNode(cluster.getStorageNode(0));
-
-        cluster.runSeconds(2);
-        assertThat(getLastBlockNodes()).isEmpty();
     }
 
     @Test

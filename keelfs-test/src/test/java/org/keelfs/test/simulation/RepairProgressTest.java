@@ -24,8 +24,6 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
-import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -267,79 +265,6 @@ class RepairProgressTest {
         cluster.runSeconds(60);
 
         cluster.assertOrderCounts(0, 0);
-    }
-
-    @Test
-    void drainsNoBlockThatWasCopiedBeforeFinalizationToAnUnreportedNode() throws IOException {
-        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
-        long blockId = old.writeFile("/file", 3, 0, 1, 2);
-        old.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, old.getStorageNode(0));
-        old.runSeconds(10);
-        old.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
-
-        old.findHolders(blockId).getLast().crash();
-        restartServersWithoutNodes(old);
-        old.runSeconds(60);
-
-        old.assertOrderCounts(1, 0);
-    }
-
-    @Test
-    void drainsBesideAnUnreportedNodeSoonAfterFinalization() throws IOException {
-        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
-        old.writeFile("/file", 3, 0, 1, 2);
-        old.call(new ClientRequest.SetReplication("/file", 2));
-        old.call(new ClientRequest.SetReplication("/file", 3));
-        old.runSeconds(10);
-        old.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
-        old.runSeconds(2);
-        restartServersWithoutNodes(old, 8);
-
-        old.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, old.getStorageNode(0));
-        old.runSeconds(10);
-
-        assertThat(old.getNodeState(old.getStorageNode(0))).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
-    }
-
-    @Test
-    void copiesNothingForARestoredTargetBeforeFinalization() throws IOException {
-        assertRestoredTargetCausesNoCopy(/* finalizes= */ false, 2);
-    }
-
-    @Test
-    void copiesNothingForATargetThatIsRestoredAcrossFinalization() throws IOException {
-        assertRestoredTargetCausesNoCopy(/* finalizes= */ true, 2);
-    }
-
-    @Test
-    void copiesNothingForATargetThatIsLoweredAgainAfterFinalization() throws IOException {
-        assertRestoredTargetCausesNoCopy(/* finalizes= */ true, 1);
-    }
-
-    private static void assertRestoredTargetCausesNoCopy(boolean finalizes, int lastReplication) throws IOException {
-        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
-        old.writeFile("/file", 3, 0, 1, 2);
-        restartServersWithoutNodes(old, 2);
-        old.call(new ClientRequest.SetReplication("/file", 2));
-        if (finalizes) {
-            // Safe mode defers the trim.
-            old.changeSafeMode(SafeModeRequest.Action.ENTER);
-            old.nodes.startStoppedNodes();
-            old.runSeconds(5);
-            old.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
-        }
-        restartServersWithoutNodes(old, 2);
-        if (finalizes) {
-            old.changeSafeMode(SafeModeRequest.Action.LEAVE);
-        }
-        if (lastReplication < 2) {
-            old.call(new ClientRequest.SetReplication("/file", lastReplication));
-        }
-
-        old.call(new ClientRequest.SetReplication("/file", 3));
-        old.runSeconds(30);
-
-        old.assertOrderCounts(0, 0);
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
@@ -23,7 +24,6 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.editlog.EditRecords;
 import org.keelfs.metadata.proto.EditRecord;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.storage.replica.ReplicaWriter;
 
@@ -220,9 +220,9 @@ class RestoreClosedFilesTest extends RestoreFixture {
 
     @Test
     void restoresABackupOfFeatureVersion3WhileANodeIsDown() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "4"));
         long blockId = cluster.writeFile("/file", 2, 0, 1);
-        SimulatedBackup backup = createBackup();
+        SimulatedBackup backup = createBackup().withFeatureVersion(FeatureVersion.V3);
         appendToFile("/file", GO_CLIENT);
         getNode(2).crash();
 
@@ -235,20 +235,19 @@ class RestoreClosedFilesTest extends RestoreFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void acceptsNoDiscardedReplicaOfARestoreBeforeFeatureVersion3(boolean restoredAgain) throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "4"));
         long blockId = cluster.writeFile("/file", 1, 0);
         List<ByteString> overrides = new ArrayList<>(List.of(createOverrideRecord(1, 0)));
         if (restoredAgain) {
             overrides.add(createOverrideRecord(2, 1000));
         }
-        createBackup().restoreJournal(cluster.nodes, overrides);
+        createBackup().withFeatureVersion(FeatureVersion.V3).restoreJournal(cluster.nodes, overrides);
         try (ReplicaWriter writer = cluster.writeReplica(getNode(1), new BlockVersion(blockId, 1000, 0), 0)) {
             ScriptedCluster.writeBytes(writer, blockId + 1, 2 * BLOCK_LENGTH);
             writer.finalizeReplica();
         }
         cluster.runSeconds(10);
 
-        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
         cluster.runSeconds(5);
         assertFile("/file", blockId, BLOCK_LENGTH, 1);
 
@@ -264,27 +263,16 @@ class RestoreClosedFilesTest extends RestoreFixture {
 
     @Test
     void acceptsTheAppendedReplicasOfARestoreOfFeatureVersion3() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "4"));
         long blockId = cluster.writeFile("/file", 3);
-        SimulatedBackup backup = createBackup();
+        SimulatedBackup backup = createBackup().withFeatureVersion(FeatureVersion.V3);
         appendToFile("/file", JAVA_CLIENT);
         backup.restoreJournal(cluster.nodes, List.of(createOverrideRecord(1, 1000)));
         cluster.runSeconds(10);
 
-        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
         awaitSafeModeEnd();
 
         assertFile("/file", blockId, BLOCK_LENGTH, 3);
-    }
-
-    @Test
-    void refusesToOverrideARollbackBeforeFinalization() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
-        cluster.writeReplica(getNode(0), new BlockVersion(1, 1000, 0), 1).finalizeReplica();
-        cluster.runSeconds(2);
-
-        assertThatThrownBy(() -> cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK))
-                .hasMessageContaining("upgrade finalize");
     }
 
     @Test

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.OrderProtocol;
-import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckRequest;
@@ -21,7 +21,6 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.editlog.EditRecords;
 import org.keelfs.metadata.proto.EditRecord;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -263,24 +262,17 @@ class RestoreOpenFilesTest extends RestoreFixture {
     }
 
     @Test
-    void finalizationCompletesARestoreOfThePreviousRelease() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "3"));
+    void migrationCompletesARestoreOfFeatureVersion3() throws IOException {
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "4"));
         OpenFile file = cluster.createFile("/open", 1, 0);
         cluster.writeReplica(getNode(0), file.block(), 700).sync();
-        SimulatedBackup backup = createBackup();
+        SimulatedBackup backup = createBackup().withFeatureVersion(FeatureVersion.V3);
         deleteFile("/open");
         EditRecord.Builder override = EditRecord.newBuilder();
         override.getSafeModeBuilder().getRollbackOverrideBuilder().setIncarnation(1);
         backup.restoreJournal(
                 cluster.nodes, List.of(EditRecords.buildRecord(override, 0).toByteString()));
-        cluster.runSeconds(10);
-        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
         cluster.runSeconds(15);
-        assertThat(cluster.getOrders(Order.KindCase.FENCE)).isEmpty();
-        assertThat(cluster.getOrders(Order.KindCase.LIST_TRASH)).isEmpty();
-
-        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
-        cluster.runSeconds(5);
 
         assertFile("/open", file.block().blockId(), 700, 1);
     }

@@ -8,29 +8,26 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.server.MetadataServer;
-import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 
 /** Every journal node returns to an earlier directory, and the servers lose theirs. */
 class RollbackDetectionTest {
     @ParameterizedTest
-    @CsvSource({"4, 0", "4, 1", "4, 2", "3, 0", "3, 1", "3, 2"})
-    void holdsSafeModeIfAnyTransactionIsLost(String featureVersion, int lostCount) {
-        ScriptedCluster cluster = loseTransactions(featureVersion, lostCount);
+    @ValueSource(ints = {0, 1, 2})
+    void holdsSafeModeIfAnyTransactionIsLost(int lostCount) {
+        ScriptedCluster cluster = loseTransactions(lostCount);
 
         assertThat(staysInSafeMode(cluster)).isEqualTo(lostCount > 0);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"3", "4"})
-    void holdsSafeModeAfterAFailoverWithoutStorageNodes(String featureVersion) {
-        ScriptedCluster cluster = loseTransactions(featureVersion, 1);
+    @Test
+    void holdsSafeModeAfterAFailoverWithoutStorageNodes() {
+        ScriptedCluster cluster = loseTransactions(1);
         startWithoutStorageNodes(cluster);
         cluster.runSeconds(3);
         cluster.restartServers();
@@ -41,9 +38,9 @@ class RollbackDetectionTest {
 
     /** The old journal issues the lost epoch again, and the servers outlast the nodes' silence timeout. */
     @ParameterizedTest
-    @CsvSource({"4, 0", "4, 1", "3, 0", "3, 1"})
-    void holdsSafeModeAfterAFailoverIfAReissuedEpochLostATransaction(String featureVersion, int lostCount) {
-        ScriptedCluster cluster = loseTransactions(featureVersion, lostCount > 0, lostCount);
+    @ValueSource(ints = {0, 1})
+    void holdsSafeModeAfterAFailoverIfAReissuedEpochLostATransaction(int lostCount) {
+        ScriptedCluster cluster = loseTransactions(lostCount > 0, lostCount);
         startWithoutStorageNodes(cluster);
         cluster.runSeconds(30);
         cluster.restartServers();
@@ -53,9 +50,9 @@ class RollbackDetectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, false", "3, true", "4, false", "4, true"})
-    void holdsSafeModeIfAServerFailsAfterItsFirstCommit(String featureVersion, boolean losesElection) {
-        ScriptedCluster cluster = loseTransactions(featureVersion, losesElection, 1);
+    @ValueSource(booleans = {false, true})
+    void holdsSafeModeIfAServerFailsAfterItsFirstCommit(boolean losesElection) {
+        ScriptedCluster cluster = loseTransactions(losesElection, 1);
         startWithoutStorageNodes(cluster);
         SimulatedNode first = cluster.nodes.serverMachines.getFirst();
         cluster.simulation.runUntil(() -> {
@@ -68,10 +65,9 @@ class RollbackDetectionTest {
         assertThat(staysInSafeMode(cluster)).isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"3", "4"})
-    void holdsSafeModeAfterAnOperatorRecordInAReissuedEpoch(String featureVersion) {
-        ScriptedCluster cluster = loseTransactions(featureVersion, true, 1);
+    @Test
+    void holdsSafeModeAfterAnOperatorRecordInAReissuedEpoch() {
+        ScriptedCluster cluster = loseTransactions(true, 1);
         startWithoutStorageNodes(cluster);
         cluster.runSeconds(3);
         cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
@@ -82,11 +78,9 @@ class RollbackDetectionTest {
     }
 
     /** The first node has seen nothing of the lost history, and the other nodes' absences lengthen the log. */
-    @ParameterizedTest
-    @ValueSource(strings = {"3", "4"})
-    void holdsSafeModeIfANodeThatMissedTheLostTransactionsConnectsFirst(String featureVersion) throws IOException {
-        ScriptedCluster cluster =
-                new ScriptedCluster(1, 7, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), featureVersion));
+    @Test
+    void holdsSafeModeIfANodeThatMissedTheLostTransactionsConnectsFirst() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, 7, Map.of());
         cluster.writeFile("/file", 1, 0);
         cluster.nodes.storageMachines.subList(2, 7).forEach(SimulatedNode::crash);
         loseTransactions(cluster, true, 2);
@@ -103,7 +97,7 @@ class RollbackDetectionTest {
     /** Each server fails right after its promotion, so the old log passes the lost transaction before any record of its own. */
     @Test
     void holdsSafeModeAfterManyShortEpochsAndACheckpoint() {
-        ScriptedCluster cluster = loseTransactions("4", true, 1);
+        ScriptedCluster cluster = loseTransactions(true, 1);
         startWithoutStorageNodes(cluster);
         for (int electionCount = 0; electionCount < 12; electionCount++) {
             cluster.simulation.runUntil(() -> cluster.nodes.serverMachines.stream()
@@ -186,14 +180,13 @@ class RollbackDetectionTest {
         cluster.nodes.startStoppedNodes();
     }
 
-    private static ScriptedCluster loseTransactions(String featureVersion, int lostCount) {
-        return loseTransactions(featureVersion, false, lostCount);
+    private static ScriptedCluster loseTransactions(int lostCount) {
+        return loseTransactions(false, lostCount);
     }
 
     /** Returns a cluster in which only the storage nodes run. With {@code losesElection}, a lost epoch has the changes. */
-    private static ScriptedCluster loseTransactions(String featureVersion, boolean losesElection, int lostCount) {
-        ScriptedCluster cluster =
-                new ScriptedCluster(1, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), featureVersion));
+    private static ScriptedCluster loseTransactions(boolean losesElection, int lostCount) {
+        ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
         loseTransactions(cluster, losesElection, lostCount);
         return cluster;
     }

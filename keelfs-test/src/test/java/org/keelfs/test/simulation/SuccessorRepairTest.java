@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import com.google.common.base.Verify;
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +19,6 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
-import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
@@ -193,26 +190,6 @@ class SuccessorRepairTest {
 
         assertThat(blockIds).allMatch(blockId -> cluster.findHolders(blockId).size() == 3);
         assertThat(cluster.getOrders(Order.KindCase.DELETE)).isEmpty();
-    }
-
-    @Test
-    void awaitsTheTargetOfACopyFromBeforeFinalization() throws IOException {
-        ScriptedCluster upgraded =
-                new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
-        List<SimulatedNode> standbys = new ArrayList<>(upgraded.nodes.serverMachines);
-        standbys.remove(upgraded.awaitActiveServer());
-        upgraded.writeFile("/file", 2, 0, 1);
-        upgraded.call(new ClientRequest.SetReplication("/file", 3));
-        upgraded.simulation.runUntil(() -> !upgraded.orders.isEmpty());
-        upgraded.simulation
-                .getNetwork()
-                .partition(List.of(upgraded.orders.getFirst().node()), standbys);
-        upgraded.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
-        upgraded.runSeconds(1);
-        upgraded.failOver();
-        upgraded.runSeconds(60);
-
-        upgraded.assertOrderCounts(1, 0);
     }
 
     @Test

@@ -24,10 +24,10 @@ import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 
-/** {@code admin upgrade}, in a cluster that starts at feature version 3. */
+/** {@code admin upgrade}, in a cluster that starts at feature version 4. */
 class UpgradeTest {
     private final ScriptedCluster cluster =
-            new ScriptedCluster(1, 4, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
+            new ScriptedCluster(1, 4, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "4"));
 
     @Test
     void newClusterStartsAtTheNewestVersion() {

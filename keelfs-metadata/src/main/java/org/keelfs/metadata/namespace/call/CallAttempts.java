@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.CallOrigin;
@@ -47,12 +46,9 @@ public final class CallAttempts {
     /** The retry counts of the fences that are journaled after the start-up safe mode. */
     private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
 
-    private final Version3CopyPairing version3Pairing;
-
     public CallAttempts(RetryCache cache, EditWriter edits) {
         this.cache = cache;
         this.edits = edits;
-        version3Pairing = new Version3CopyPairing(cache);
     }
 
     /** Returns the outcome of an earlier attempt that took effect, or null if the call may be evaluated. */
@@ -120,27 +116,12 @@ public final class CallAttempts {
             // The binding may have been evicted with its outcome.
             call.setOutcomeUnknown(true);
             throw createFencedError(call);
-        } else if (!edits.isAtLeast(FeatureVersion.ROUTER_BINDINGS) || cache.hasVersion3Originals()) {
-            fenceVersion3Copy(call, identity);
         }
     }
 
-    private void fenceVersion3Copy(Call call, CallIdentity identity) throws ClientException {
-        CallIdentity routed = call.getContext().createVersion3Identity();
-        int offset = version3Pairing.pairCall(routed);
-        if (offset != 0) {
-            fenceCopy(
-                    call,
-                    routed.toBuilder().setOriginalCallIdOffset(offset).build(),
-                    cache.findOutcome(identity.toBuilder()
-                            .setCallId(identity.getCallId() + offset)
-                            .build()));
-        }
-    }
-
-    private void fenceCopy(Call call, CallIdentity identity, @Nullable CallOutcome original) throws ClientException {
+    private void fenceCopy(Call call, CallIdentity identity, CallOutcome original) throws ClientException {
         appendFence(call, identity, 0);
-        if (original != null && !isFence(original)) {
+        if (!isFence(original)) {
             // The copy can also be the retry of an original whose answer was lost.
             call.setOutcomeUnknown(true);
             if (!(call.getRequest() instanceof ClientRequest.Mkdirs)) {
@@ -171,7 +152,7 @@ public final class CallAttempts {
 
     /** Called before a change gets a result, or an error that is not retryable. */
     public void fenceAnswer(Call call) {
-        CallIdentity identity = edits.createRoutedIdentity(call.getContext());
+        CallIdentity identity = call.getContext().createBindingIdentity();
         appendFence(call, identity, getRetryCount(call));
     }
 
@@ -182,9 +163,6 @@ public final class CallAttempts {
     public void fenceRefusal(Call call) {
         CallContext context = call.getContext();
         int retryCount = getRetryCount(call);
-        if (!edits.isAtLeast(FeatureVersion.ROUTER_BINDINGS)) {
-            version3Pairing.recordRefusal(context.createVersion3Identity());
-        }
         boolean deferred = !edits.isStartupComplete();
         if (retryCount > 0 || (retryCount == 0 && deferred)) {
             CallIdentity identity = context.createIdentity();

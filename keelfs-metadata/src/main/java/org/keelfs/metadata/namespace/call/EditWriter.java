@@ -1,7 +1,6 @@
 package org.keelfs.metadata.namespace.call;
 
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.editlog.EditLog;
@@ -49,7 +48,7 @@ public final class EditWriter {
         CallContext context = call.getContext();
         EditRecord.Builder record = EditRecord.newBuilder().setNamespace(edit);
         if (context.hasCallIdentity()) {
-            record.setCall(createRoutedIdentity(context));
+            record.setCall(context.createBindingIdentity());
         }
         return appendRecord(record, edit);
     }
@@ -65,13 +64,6 @@ public final class EditWriter {
     /** While {@code readOnly} is set, an append throws {@link FencedAttemptException} and changes nothing. */
     public void setReadOnly(boolean readOnly) {
         this.readOnly = readOnly;
-    }
-
-    /** Returns the identity for the record of a call's effect or answer, which names the call's router. */
-    CallIdentity createRoutedIdentity(CallContext context) {
-        return isAtLeast(FeatureVersion.ROUTER_BINDINGS)
-                ? context.createBindingIdentity()
-                : context.createVersion3Identity();
     }
 
     void appendFence(CallIdentity identity, int retryCount) {

@@ -10,7 +10,6 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import org.keelfs.core.runtime.Clock;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.AllowSnapshots;
 import org.keelfs.metadata.api.ClientRequest.CreateSnapshot;
@@ -57,11 +56,6 @@ public final class DirectorySnapshotCalls {
 
     public Done allowSnapshots(Call call, AllowSnapshots request) throws ClientException {
         int directory = resolveForSuperuser(call, request.path());
-        if (!edits.isAtLeast(FeatureVersion.DIRECTORY_SNAPSHOTS)) {
-            throw new ClientException(
-                    ErrorKind.UNSUPPORTED,
-                    "Snapshots need feature version " + FeatureVersion.DIRECTORY_SNAPSHOTS + "; finalize the upgrade");
-        }
         int enclosingRoot = snapshots.findEnclosingRoot(directory);
         if (enclosingRoot == directory) {
             return Done.INSTANCE;

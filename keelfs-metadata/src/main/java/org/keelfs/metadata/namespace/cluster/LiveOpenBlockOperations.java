@@ -15,7 +15,6 @@ import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.recovery.BlockRecovery;
-import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
@@ -27,8 +26,7 @@ public record LiveOpenBlockOperations(
         ReplicaLocations locations,
         BlockPlacement placement,
         BlockRecovery recovery,
-        BiPredicate<Long, Runnable> appendHolder,
-        PrefixCopier prefixCopier)
+        BiPredicate<Long, Runnable> appendHolder)
         implements OpenBlockOperations {
     @Override
     public void recordSessions(int[] nodeIndexes) {
@@ -88,11 +86,5 @@ public record LiveOpenBlockOperations(
     @Override
     public void cancelRecovery(long blockId) {
         recovery.cancelRecovery(blockId);
-    }
-
-    @Override
-    public void copyPrefix(
-            BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback) {
-        prefixCopier.copyPrefix(source.toReplicaVersion(), target.toReplicaVersion(), nodeIndexes, callback);
     }
 }

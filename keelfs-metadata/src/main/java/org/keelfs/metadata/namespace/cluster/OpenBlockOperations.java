@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
-import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
@@ -40,8 +39,4 @@ public interface OpenBlockOperations {
 
     /** Abandons the block's recovery attempt, whose callback then never runs. */
     void cancelRecovery(long blockId);
-
-    /** Has each node copy a prefix of {@code source} to {@code target}, and returns those that did. */
-    void copyPrefix(
-            BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback);
 }

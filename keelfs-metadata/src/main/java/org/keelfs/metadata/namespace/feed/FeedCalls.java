@@ -13,7 +13,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ChangeRange;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.ReadAllChanges;
@@ -58,7 +57,6 @@ public final class FeedCalls {
         ReadChangesRequest request = query.request();
         List<String> names = parsePath(request.getPath());
         checkReadable(call.getUser(), request);
-        checkFeatureVersion();
         // Otherwise the next poll of a reader would restart the watch that an operator has stopped.
         if (request.hasAfterTxid() && feed.findCoveringWatches(names).isEmpty()) {
             return ChangeRange.UNWATCHED;
@@ -84,7 +82,6 @@ public final class FeedCalls {
                     "Access denied for user " + call.getUser().name()
                             + ": inotify needs a superuser, while 'keelfs watch' needs only read permission");
         }
-        checkFeatureVersion();
         int watchId = ensureWatch(call.getUser(), List.of()).getInt(0);
         return readRange(watchId, query.afterTxid().orElse(feed.getNewestTxid()), event -> event);
     }
@@ -138,14 +135,6 @@ public final class FeedCalls {
         if (inode != 0) {
             boolean isDirectory = support.state().getInodes().isDirectory(inode);
             support.permissions().checkAccess(user, inode, Permissions.READ | (isDirectory ? Permissions.EXECUTE : 0));
-        }
-    }
-
-    private void checkFeatureVersion() throws ClientException {
-        if (!support.edits().isAtLeast(FeatureVersion.CHANGE_FEED)) {
-            throw new ClientException(
-                    ErrorKind.UNSUPPORTED,
-                    "The change feed needs feature version " + FeatureVersion.CHANGE_FEED + ". Finalize the upgrade");
         }
     }
 

@@ -285,7 +285,6 @@ public final class NamespaceService implements AutoCloseable {
             snapshotScheduler.runMaintenance();
             treeHandlers.runMaintenance();
             delegationTokens.sweepSlice();
-            readHandlers.runMaintenance();
             feedCalls.runMaintenance();
         }
     }

@@ -31,7 +31,6 @@ import org.keelfs.metadata.namespace.read.QueryCalls;
 final class ReadHandlers {
     private final ConcurrentQueries concurrentQueries;
     private final ReaderLocations locations;
-    private final PartialOpenLog partialOpens;
 
     ReadHandlers(
             CallHandlers handlers,
@@ -45,7 +44,7 @@ final class ReadHandlers {
                 block -> UnsafeByteOperations.unsafeWrap(tokens.issueShortReadToken(block.blockId()));
         locations = new ReaderLocations(
                 support.state(), support.edits().getVersions(), support.locator(), reports, readTokens, clock);
-        partialOpens = new PartialOpenLog(
+        PartialOpenLog partialOpens = new PartialOpenLog(
                 support.state().getPartialOpens(),
                 support.edits(),
                 support.configuration().get(NamespaceSettings.PARTIAL_OPEN_CAPACITY));
@@ -76,10 +75,6 @@ final class ReadHandlers {
                 .addQuery(ListOpenFiles.class, new OpenFileLister(support, scheduler)::listOpenFiles)
                 .addQuery(
                         ReportBadBlocks.class, (_, request) -> support.locator().verifyReplicas(request));
-    }
-
-    void runMaintenance() {
-        partialOpens.flushPendingOpens();
     }
 
     ReaderLocations getLocations() {

@@ -18,8 +18,8 @@ import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.call.CallSupport;
-import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.ReleaseBlockEdit;
 import org.keelfs.metadata.namespace.write.CompleteCalls;
 import org.keelfs.metadata.namespace.write.FsyncCalls;
 import org.keelfs.metadata.namespace.write.LeaseManager;
@@ -33,15 +33,15 @@ final class WriteHandlers {
     private final EditLog editLog;
     private final LeaseManager leaseManager;
     private final CompleteCalls completions;
-    private final PrefixCopyCalls prefixCopyCalls;
+    private final CallSupport support;
     private final StagedFiles stagedFiles;
 
     WriteHandlers(CallHandlers handlers, CallSupport support, EditLog editLog, EventLoop loop, Clock clock) {
         this.editLog = editLog;
         leaseManager = new LeaseManager(support, clock);
         completions = new CompleteCalls(support, leaseManager, loop, clock);
-        prefixCopyCalls = new PrefixCopyCalls(support);
-        OpenFileCalls openFiles = new OpenFileCalls(support, leaseManager, prefixCopyCalls);
+        this.support = support;
+        OpenFileCalls openFiles = new OpenFileCalls(support, leaseManager);
         PipelineCalls pipelines = new PipelineCalls(support, leaseManager, completions);
         stagedFiles = new StagedFiles(support, openFiles, pipelines, completions);
         handlers.addChange(
@@ -76,7 +76,7 @@ final class WriteHandlers {
                 .addVoidChange(UpdatePipeline.class, pipelines::updatePipeline)
                 .addVoidChange(Fsync.class, new FsyncCalls(support, leaseManager)::fsync)
                 .addBooleanChange(Complete.class, completions::complete)
-                .addBooleanChange(Truncate.class, new TruncateCalls(support, leaseManager, prefixCopyCalls)::truncate)
+                .addBooleanChange(Truncate.class, new TruncateCalls(support, leaseManager)::truncate)
                 .addQuery(RenewLease.class, (_, request) -> leaseManager.renewLeases(request.clientName()));
     }
 
@@ -102,7 +102,16 @@ final class WriteHandlers {
             leaseManager.restartPipelineTimeouts();
         } else {
             leaseManager.checkLeases();
-            prefixCopyCalls.releaseUnusedBlocks();
+            releaseReservedBlocks();
+        }
+    }
+
+    /** Deletes the targets of the prefix copies that a migration from feature version 1 to 3 has interrupted. */
+    private void releaseReservedBlocks() {
+        for (long blockId : support.state().getFileBlocks().getReservedBlocks()) {
+            support.edits()
+                    .appendServerEdit(NamespaceEdit.newBuilder()
+                            .setReleaseBlock(ReleaseBlockEdit.newBuilder().setBlockId(blockId)));
         }
     }
 }

@@ -3,7 +3,6 @@ package org.keelfs.metadata.namespace.token;
 import java.time.Duration;
 import java.time.Instant;
 import org.keelfs.core.runtime.Clock;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.CancelToken;
@@ -95,12 +94,6 @@ public final class DelegationTokenCalls {
 
     public DelegationToken issueToken(Call call, IssueToken request) throws ClientException {
         requireKerberos(call, "issued");
-        if (!edits.isAtLeast(FeatureVersion.DELEGATION_TOKENS)) {
-            throw new ClientException(
-                    ErrorKind.IO,
-                    "Delegation tokens need feature version " + FeatureVersion.DELEGATION_TOKENS
-                            + "; finalize the upgrade");
-        }
         int ownerSlot = table.getOwnerSlot(call.getUser().name());
         if (table.getTokenCount(ownerSlot) >= maxCountPerUser) {
             throw new ClientException(

@@ -35,7 +35,6 @@ import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.NewPaths;
 import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.location.BlockLocator;
-import org.keelfs.metadata.namespace.prefixcopy.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.proto.AppendEdit;
 import org.keelfs.metadata.namespace.proto.CreateEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
@@ -54,10 +53,9 @@ public final class OpenFileCalls {
     private final BlockLocator locator;
     private final NewPaths newPaths;
     private final LeaseManager leaseManager;
-    private final PrefixCopyCalls prefixCopyCalls;
     private final EditWriter edits;
 
-    public OpenFileCalls(CallSupport support, LeaseManager leaseManager, PrefixCopyCalls prefixCopyCalls) {
+    public OpenFileCalls(CallSupport support, LeaseManager leaseManager) {
         this.state = support.state();
         this.inodes = state.getInodes();
         this.blocks = state.getFileBlocks();
@@ -67,7 +65,6 @@ public final class OpenFileCalls {
         this.locator = support.locator();
         this.newPaths = new NewPaths(support);
         this.leaseManager = leaseManager;
-        this.prefixCopyCalls = prefixCopyCalls;
         this.edits = support.edits();
     }
 
@@ -153,12 +150,7 @@ public final class OpenFileCalls {
             }
             boolean mayReuseStamp =
                     ClientProfile.identifyWriter(request.clientName()).mayAppendWithoutNewStamp();
-            int[] members = mayReuseStamp && blocks.mayHaveDivergentReplicas(lastBlockId)
-                    ? prefixCopyCalls.renumberLastBlock(call, file, request.path())
-                    : selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName());
-            if (members == null) {
-                return null;
-            }
+            int[] members = selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName());
             cluster.openBlocks().recordSessions(members);
 
             edit.addAllMembers(IntList.of(members)).setIssuesStamp(mayReuseStamp);
