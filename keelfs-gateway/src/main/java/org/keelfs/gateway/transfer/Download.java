@@ -8,13 +8,15 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.io.IOUtils;
-import org.apache.hadoop.security.AccessControlException;
 import org.eclipse.jetty.io.Content;
+import org.keelfs.core.PoolIds;
 import org.keelfs.gateway.client.FileChecks;
 import org.keelfs.gateway.http.TransferFailures;
 
@@ -26,24 +28,25 @@ public final class Download implements Closeable {
     private final DFSInputStream input;
     private final long length;
     private final String entityTag;
+    private final long modificationTime;
+    private final IOSupplier<HdfsFileStatus> statusSource;
 
-    private Download(DFSInputStream input) throws IOException {
+    private Download(DFSInputStream input, long modificationTime, IOSupplier<HdfsFileStatus> statusSource)
+            throws IOException {
         this.input = input;
+        this.modificationTime = modificationTime;
+        this.statusSource = statusSource;
         length = input.getFileLength();
         entityTag = computeEntityTag(input, length);
     }
 
     public static Download openFile(DFSClient client, Path path) throws IOException {
-        DFSInputStream input;
+        IOSupplier<HdfsFileStatus> statusSource = () -> FileChecks.getStatus(client, path);
+        // The status comes first, because a client that got a replacement's time with the old bytes would keep those.
+        long modificationTime = statusSource.get().getModificationTime();
+        DFSInputStream input = client.open(path.toString());
         try {
-            input = client.open(path.toString());
-        } catch (AccessControlException e) {
-            // An open below a file is denied even to a user whose status call finds nothing there.
-            var _ = FileChecks.getStatus(client, path);
-            throw e;
-        }
-        try {
-            return new Download(input);
+            return new Download(input, modificationTime, statusSource);
         } catch (IOException | RuntimeException e) {
             IOUtils.closeStream(input);
             throw e;
@@ -52,6 +55,16 @@ public final class Download implements Closeable {
 
     public long getLength() {
         return length;
+    }
+
+    /** Returns the file's modification time from just before its open, in milliseconds since the epoch. */
+    long getModificationTime() {
+        return modificationTime;
+    }
+
+    /** Returns the present modification time of the path, which accounts for a change during the open. */
+    long fetchModificationTime() throws IOException {
+        return statusSource.get().getModificationTime();
     }
 
     /** Returns a strong entity tag, with its quotes. Two downloads with equal tags have equal bytes. */
@@ -91,16 +104,15 @@ public final class Download implements Closeable {
     }
 
     /**
-     * A block id is never issued twice, and the bytes at an id, stamp and offset never change, so the list identifies the
-     * content. The first block's pool id includes the truncate marker.
+     * A block id is never issued twice, and a file only grows while it has one truncate marker, which the first block's pool id
+     * includes. Generation stamps are left out: they change with every append, also for the blocks of a snapshot.
      */
     private static String computeEntityTag(DFSInputStream input, long length) throws IOException {
         Hasher hasher = Hashing.sha256().newHasher().putLong(length);
         if (length > 0) {
             for (LocatedBlock block : input.getAllBlocks()) {
-                hasher.putString(block.getBlock().getBlockPoolId(), UTF_8)
+                hasher.putString(PoolIds.removeHistoryId(block.getBlock().getBlockPoolId()), UTF_8)
                         .putLong(block.getBlock().getBlockId())
-                        .putLong(block.getBlock().getGenerationStamp())
                         .putLong(block.getStartOffset());
             }
         }

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.util.List;
 import org.eclipse.jetty.http.ByteRange;
+import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
@@ -12,6 +13,7 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a GET or HEAD of a file, with the preconditions and ranges of RFC 9110. */
 public final class DownloadResponses {
@@ -44,12 +46,17 @@ public final class DownloadResponses {
         sendBytes(request, response, download, range.first(), range.getLength());
     }
 
-    /** Returns whether {@code If-Match} or {@code If-None-Match} is false, in which case {@code response} is complete. */
+    /**
+     * Returns whether a precondition is false, in which case {@code response} is complete. {@code If-Modified-Since} always holds, because
+     * an equal time does not prove equal bytes.
+     */
     public static boolean answerFailedPrecondition(Request request, Response response, Download download)
             throws IOException {
         HttpFields headers = request.getHeaders();
         String tag = download.getEntityTag();
-        if (headers.contains(HttpHeader.IF_MATCH) && !containsTag(headers, HttpHeader.IF_MATCH, tag)) {
+        if (headers.contains(HttpHeader.IF_MATCH)
+                ? !containsTag(headers, HttpHeader.IF_MATCH, tag)
+                : isModifiedSince(headers.get(HttpHeader.IF_UNMODIFIED_SINCE), download)) {
             response.setStatus(HttpStatus.PRECONDITION_FAILED_412);
         } else if (containsTag(headers, HttpHeader.IF_NONE_MATCH, tag)
                 || containsTag(headers, HttpHeader.IF_NONE_MATCH, "W/" + tag)) {
@@ -70,11 +77,18 @@ public final class DownloadResponses {
             throws IOException {
         response.getHeaders()
                 .put(HttpHeader.ETAG, download.getEntityTag())
+                .putDate(HttpHeader.LAST_MODIFIED, Math.max(0, download.getModificationTime()))
                 .put(HttpHeader.CONTENT_TYPE, "application/octet-stream")
                 .put(HttpHeader.CONTENT_LENGTH, byteCount);
         if (!HttpMethod.HEAD.is(request.getMethod())) {
             download.writeRange(offset, byteCount, response);
         }
+    }
+
+    /** Returns false for an absent or malformed {@code date}, which HTTP ignores. */
+    private static boolean isModifiedSince(@Nullable String date, Download download) throws IOException {
+        long timeMillis = date == null ? -1 : HttpDateTime.parseToEpoch(date);
+        return timeMillis >= 0 && download.fetchModificationTime() / 1000 > timeMillis / 1000;
     }
 
     private static boolean containsTag(HttpFields headers, HttpHeader header, String tag) {

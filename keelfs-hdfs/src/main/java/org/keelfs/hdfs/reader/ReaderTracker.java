@@ -115,7 +115,11 @@ public final class ReaderTracker implements ClientService {
             throws ClientException {
         try {
             lengths.checkRead(context.profile(), ReaderKey.of(context, request.path()), request, located);
-            return located;
+            // Go 2.8 would ask a storage node for the last block's length. That replica can have bytes that a
+            // truncate has cut off, or be unable to answer after a restart.
+            return context.profile() == ClientProfile.GO && located.underConstruction()
+                    ? located.withoutLease()
+                    : located;
         } catch (ClientException e) {
             if (context.profile() == ClientProfile.JAVA_OR_RUST) {
                 return restrictTokens(located);

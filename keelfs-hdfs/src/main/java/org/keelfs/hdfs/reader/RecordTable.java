@@ -21,6 +21,12 @@ final class RecordTable {
     private static final int NO_ROW = -1;
     private static final long[] NO_WORDS = {};
 
+    /** Receives an evicted key's client and {@linkplain #hashKey hash}, before any thread can miss its record. */
+    interface EvictionListener {
+        void onEviction(long client, long keyHash);
+    }
+
+    private final EvictionListener evictionListener;
     private final int inlineWordCount;
     private final int rowsPerStripe;
     private final Stripe[] stripes =
@@ -28,6 +34,11 @@ final class RecordTable {
 
     /** Every record must have at least {@code inlineWordCount} words. Memory is allocated as records are added. */
     RecordTable(int capacity, int inlineWordCount) {
+        this(capacity, inlineWordCount, (_, _) -> {});
+    }
+
+    RecordTable(int capacity, int inlineWordCount, EvictionListener evictionListener) {
+        this.evictionListener = evictionListener;
         this.inlineWordCount = inlineWordCount;
         rowsPerStripe = Math.ceilDiv(capacity, STRIPE_COUNT);
     }
@@ -54,7 +65,7 @@ final class RecordTable {
         return stripes[Math.floorMod(hashKey(key), STRIPE_COUNT)];
     }
 
-    private static long hashKey(ReaderKey key) {
+    static long hashKey(ReaderKey key) {
         return HashCommon.murmurHash3(HashCommon.murmurHash3(key.client()) + key.path());
     }
 
@@ -112,9 +123,13 @@ final class RecordTable {
             }
             int rowCount = rowsByHash.size();
             if (rowCount == rowsPerStripe) {
-                return rowsByHash.removeFirstInt();
+                long keyHash = rowsByHash.firstLongKey();
+                int row = rowsByHash.removeFirstInt();
+                evictionListener.onEviction(words.getLong(getOffset(row)), keyHash);
+                return row;
             }
-            words.size(getOffset(rowCount + 1));
+            // size(int) would copy the array for every row.
+            words.addElements(words.size(), new long[1 + inlineWordCount]);
             return rowCount;
         }
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.namespace.location.ReaderKey;
@@ -83,8 +84,10 @@ final class ReportedLengths {
 
     private final RecordTable goStatuses = new RecordTable(MAX_STATUS_COUNT, FileEnd.WORD_COUNT);
 
+    private final EvictedStatuses evictedRustStatuses = new EvictedStatuses(4 * MAX_STATUS_COUNT);
+
     private final RecordTable rustStatuses =
-            new RecordTable(MAX_STATUS_COUNT, RustStatus.HEADER_WORD_COUNT + FileEnd.WORD_COUNT);
+            new RecordTable(MAX_STATUS_COUNT, RustStatus.HEADER_WORD_COUNT + FileEnd.WORD_COUNT, evictedRustStatuses);
 
     void recordStatus(ClientProfile profile, ReaderKey key, FileStatus status) {
         if (profile == ClientProfile.GO) {
@@ -112,6 +115,7 @@ final class ReportedLengths {
     /** A client that replaces a file itself expects the new one. */
     void removeRustStatus(ReaderKey key) {
         rustStatuses.removeRecord(key);
+        evictedRustStatuses.clearEviction(key);
     }
 
     /** Fails if the client would read {@code located} with the length of another file. */
@@ -137,6 +141,12 @@ final class ReportedLengths {
     /** Rust's request has no length. deltalake gets a status at the open and another at each read, but uses the first. */
     private void checkRustRead(ReaderKey key, GetBlockLocations request, LocatedBlocks located) throws ClientException {
         long[] words = rustStatuses.removeRecord(key);
+        if (evictedRustStatuses.clearEviction(key)) {
+            throw new ClientException(
+                    ErrorKind.IO,
+                    "File " + request.path() + " may have changed since this client fetched its status, "
+                            + "of which the server has no record any more; open it again");
+        }
         RustStatus status = words == null ? null : RustStatus.decodeWords(words);
         if (status != null
                 && (status.minEarlierLength() < located.fileLength()

@@ -46,6 +46,7 @@ final class ReaderTrackerTest {
     private long truncateMarker;
     private long fileLength = 10_000;
     private boolean openBlockLengthUnknown;
+    private boolean underConstruction;
 
     @ParameterizedTest
     @ValueSource(longs = {0, 9000, 30_000})
@@ -78,6 +79,35 @@ final class ReaderTrackerTest {
         assertThat(canRead(GO, 0, 10_000)).isTrue();
         replaceFile(30_000);
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
+    void refusesRustOneReadAfterItsStatusWasEvicted() {
+        fetchStatus(RUST);
+        CallContext otherClient = new CallContext("ana", 0x0041, Long.MIN_VALUE, 1, 0, "");
+        for (int index = 0; index < ReportedLengths.MAX_STATUS_COUNT * 1.1; index++) {
+            submitRequest(otherClient, new GetFileInfo("/other-" + index, false, false));
+            submittedRequests.clear();
+        }
+        replaceFile(30_000);
+        // deltalake fetches a status at each read, but uses the length of its first.
+        fetchStatus(RUST);
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+
+        fetchStatus(RUST);
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void presentsAnOpenFileToGoAsClosed() {
+        underConstruction = true;
+        fetchStatus(GO);
+
+        assertThat(submitRequest(GO, new GetBlockLocations(PATH, 0, fileLength)))
+                .isInstanceOfSatisfying(
+                        LocatedBlocks.class,
+                        located -> assertThat(located.underConstruction()).isFalse());
     }
 
     @Test
@@ -440,7 +470,8 @@ final class ReaderTrackerTest {
         LocatedBlock block = new LocatedBlock(new BlockVersion(blockId, 1, fileLength), offset, List.of(), _ -> TOKEN);
         return switch (request) {
             case GetBlockLocations _ ->
-                new LocatedBlocks(fileId, fileLength, false, List.of(block), block, true, null, truncateMarker);
+                new LocatedBlocks(
+                        fileId, fileLength, underConstruction, List.of(block), block, true, null, truncateMarker);
             case GetFileInfo _ ->
                 Optional.of(new FileStatus(
                         fileId,

@@ -57,6 +57,12 @@ public record LocatedBlocks(
                 truncateMarker);
     }
 
+    /** Presents the file as closed. */
+    public LocatedBlocks withoutLease() {
+        return new LocatedBlocks(
+                fileId, fileLength, false, blocks, lastBlock, lastBlockComplete, sharedList, truncateMarker);
+    }
+
     /** Presents {@code newLastBlock} as closed, so that it counts toward the file's length. */
     public LocatedBlocks withCompletedLastBlock(List<LocatedBlock> newBlocks, LocatedBlock newLastBlock) {
         long newFileLength = newLastBlock.offset() + newLastBlock.block().length();

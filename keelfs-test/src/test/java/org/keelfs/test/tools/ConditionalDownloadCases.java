@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +39,9 @@ abstract class ConditionalDownloadCases {
             If-None-Match | "other", W/TAG                | 304 | ''
             If-None-Match | *                             | 304 | ''
             If-None-Match | "other"                       | 206 | bc
+            If-Modified-Since   | Thu, 01 Jan 2099 00:00:00 GMT | 206 | bc
+            If-Unmodified-Since | Thu, 01 Jan 2099 00:00:00 GMT | 206 | bc
+            If-Unmodified-Since | Sat, 01 Jan 2000 00:00:00 GMT | 412 | ''
             If-Range      | TAG                           | 206 | bc
             If-Range      | W/TAG                         | 200 | abcd
             If-Range      | "other"                       | 200 | abcd
@@ -115,6 +119,46 @@ abstract class ConditionalDownloadCases {
         hdfs.setReplication(file, (short) 2);
 
         assertThat(fetchTag()).isEqualTo(tag);
+    }
+
+    @Test
+    void tagOutlastsAnEmptyAppend() throws Exception {
+        writeFile("abcd");
+        String tag = fetchTag();
+
+        hdfs.append(file).close();
+
+        assertThat(fetchTag()).isEqualTo(tag);
+    }
+
+    @Test
+    void tagInASnapshotOutlastsAnAppendToTheLiveFile() throws Exception {
+        try (OutputStream output = hdfs.create(new Path(file, "log"))) {
+            output.write(1);
+        }
+        ((DistributedFileSystem) hdfs).allowSnapshot(file);
+        hdfs.createSnapshot(file, "monday");
+        String target = "/files" + file + "/.snapshot/monday/log";
+        String tag = getTag(sendRequest("HEAD", target));
+
+        try (OutputStream output = hdfs.append(new Path(file, "log"))) {
+            output.write(2);
+        }
+
+        assertThat(sendRequest("GET", target, "If-Match", tag).body()).isEqualTo("\1");
+        hdfs.deleteSnapshot(file, "monday");
+        ((DistributedFileSystem) hdfs).disallowSnapshot(file);
+    }
+
+    @Test
+    void downloadHasTheModificationTime() throws Exception {
+        writeFile("abcd");
+        hdfs.setTimes(file, 86_400_500, -1);
+
+        for (String target : List.of("/files" + file, "/webhdfs/v1" + file + "?op=OPEN&data=true")) {
+            assertThat(sendRequest("GET", target).headers().map())
+                    .containsEntry("last-modified", List.of("Fri, 02 Jan 1970 00:00:00 GMT"));
+        }
     }
 
     @Test
