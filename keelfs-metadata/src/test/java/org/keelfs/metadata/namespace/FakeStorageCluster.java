@@ -33,7 +33,6 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     final Set<Integer> silentNodes = new HashSet<>();
     final Set<Integer> suspectedNodes = new HashSet<>();
     final Deque<Recovery> recoveries = new ArrayDeque<>();
-    final Deque<Consumer<int[]>> prefixCopies = new ArrayDeque<>();
     final List<Integer> verifiedNodes = new ArrayList<>();
     final long[] processStartNanos = new long[NODE_COUNT];
     final List<Long> cancelledBlockIds = new ArrayList<>();

@@ -99,7 +99,6 @@ abstract class NamespaceFixture {
     void failOver(StateImage newImage) {
         service.close();
         cluster.recoveries.clear();
-        cluster.prefixCopies.clear();
         image = newImage;
         startService();
     }

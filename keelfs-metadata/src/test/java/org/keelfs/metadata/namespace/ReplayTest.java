@@ -268,6 +268,11 @@ class ReplayTest extends NamespaceFixture {
                         .setInode(blocks.findOwner(block.blockId()))
                         .setBlockId(copyId)
                         .addAllMembers(List.of(0, 1))));
+        if (random.nextInt(4) == 0) {
+            // The migration has interrupted the copy.
+            simulation.runUntil(() -> blocks.getReservedBlocks().isEmpty());
+            return;
+        }
         service.appendServerEdit(NamespaceEdit.newBuilder()
                 .setReplaceBlock(ReplaceBlockEdit.newBuilder()
                         .setBlockId(block.blockId())

@@ -11,6 +11,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,7 @@ public final class BlockServer implements EditLog {
     public static final long BLOCK_LENGTH = 1000;
 
     public final SimulatedNode machine;
+    public final Map<Long, Long> lastTransactionIdsByEpoch = new HashMap<>();
     public final BlockTable blocks = new BlockTable(new HeapTableMemory(1 << 20));
     public final Roster roster = new Roster();
     public final ReplicaLocations locations = new ReplicaLocations(blocks, roster::getNodeIndexOfVolume);
@@ -72,6 +74,7 @@ public final class BlockServer implements EditLog {
     private final List<Consumer<BlockServer>> journal;
     private int appliedCount;
     private long epoch;
+    private long epochId;
     private boolean deposed;
     private boolean open = true;
 
@@ -159,6 +162,7 @@ public final class BlockServer implements EditLog {
     public BlockServer promote(long newEpoch) {
         replay();
         epoch = newEpoch;
+        epochId = runtime.createRandom().nextLong(1, Long.MAX_VALUE);
         rollbackDetector = new RollbackDetector(
                 applyLoop,
                 this,
@@ -282,6 +286,16 @@ public final class BlockServer implements EditLog {
     @Override
     public long getEpoch() {
         return epoch;
+    }
+
+    @Override
+    public long getEpochId() {
+        return epochId;
+    }
+
+    @Override
+    public long getLastTransactionBound(long earlierEpoch) {
+        return lastTransactionIdsByEpoch.getOrDefault(earlierEpoch, Long.MAX_VALUE);
     }
 
     @Override

@@ -49,7 +49,9 @@ class Version3RollbackTest {
         server.changeBlocks(_ -> {});
         server.changeBlocks(_ -> {});
         if (failsOver) {
+            long epoch = server.getEpoch();
             server = cluster.restartActive();
+            server.lastTransactionIdsByEpoch.put(epoch, (long) backupLength);
         }
 
         node.reportTo(server);
