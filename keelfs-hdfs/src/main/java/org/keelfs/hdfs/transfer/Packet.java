@@ -63,6 +63,20 @@ public record Packet(PacketHeaderProto header, ByteBuffer frame, ByteBuffer chec
         return Short.BYTES + headerBytes + payloadBytes;
     }
 
+    /** Changes the prefix in {@code buffer} of a packet without checksums to that of one with them. Returns their size. */
+    static int addChecksumLength(ByteBuffer buffer, ChecksumFormat format) {
+        int payloadBytes = buffer.getInt(0);
+        long dataBytes = Math.max(0, (long) payloadBytes - Integer.BYTES);
+        long checksumBytes = Math.ceilDiv(dataBytes, format.chunkBytes()) * ChecksumFormat.CHECKSUM_BYTES;
+        buffer.putInt(0, (int) Math.min(Integer.MAX_VALUE, payloadBytes + checksumBytes));
+        return buffer.getInt(0) - payloadBytes;
+    }
+
+    /** Returns the offset of the checksums in the packet whose prefix starts {@code buffer}. */
+    static int readHeaderEnd(ByteBuffer buffer) {
+        return PREFIX_BYTES + buffer.getChar(Integer.BYTES);
+    }
+
     /** Parses a whole packet, whose length {@link #readFrameLength} gave. */
     public static Packet parseFrame(ByteBuffer frame, ChecksumFormat format) throws IOException {
         byte[] headerBytes = new byte[frame.getChar(Integer.BYTES)];

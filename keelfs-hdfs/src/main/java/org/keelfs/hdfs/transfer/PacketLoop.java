@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.transfer;
 
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -42,6 +43,7 @@ final class PacketLoop {
     private final long blockId;
     private final boolean firstMember;
     private final boolean receivesConfirmations;
+    private final boolean receivesChecksums;
     private final int downstreamCount;
     private final DataSocket upstream;
     private final @Nullable WriteTarget target;
@@ -76,6 +78,7 @@ final class PacketLoop {
         this.blockId = request.getHeader().getBaseHeader().getBlock().getBlockId();
         this.firstMember = !request.hasSource();
         this.receivesConfirmations = confirmations.received();
+        this.receivesChecksums = request.getRequestedChecksum().getType() != ChecksumTypeProto.CHECKSUM_NULL;
         this.downstreamCount = request.getTargetsCount();
         this.upstream = upstream;
         this.target = target;
@@ -93,7 +96,7 @@ final class PacketLoop {
     /** Returns when the connections can be closed, and whether the upstream one can carry another request instead. */
     boolean run() {
         context.openPipelines().add(this);
-        try (PacketReceiver receiver = new PacketReceiver(upstream, format, context, downstreamCount)) {
+        try (PacketReceiver receiver = new PacketReceiver(upstream, format, receivesChecksums, context, downstreamCount)) {
             try {
                 boolean expectingMore = true;
                 while (expectingMore) {

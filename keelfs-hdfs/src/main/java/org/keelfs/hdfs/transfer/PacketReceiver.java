@@ -9,6 +9,7 @@ import org.keelfs.storage.replica.ChecksumFormat;
 final class PacketReceiver implements AutoCloseable {
     private final DataSocket socket;
     private final ChecksumFormat format;
+    private final boolean receivesChecksums;
     private final TransferContext context;
     private final int downstreamCount;
     private ByteBuffer pooledBuffer;
@@ -21,7 +22,9 @@ final class PacketReceiver implements AutoCloseable {
 
     private int frameBytes;
 
-    PacketReceiver(DataSocket socket, ChecksumFormat format, TransferContext context, int downstreamCount) {
+    /** Without {@code receivesChecksums}, as from Spark's checkpoints and Delta Lake's log, it adds those of {@code format}. */
+    PacketReceiver(DataSocket socket, ChecksumFormat format, boolean receivesChecksums, TransferContext context, int downstreamCount) {
+        this.receivesChecksums = receivesChecksums;
         this.downstreamCount = downstreamCount;
         this.socket = socket;
         this.format = format;
@@ -34,13 +37,23 @@ final class PacketReceiver implements AutoCloseable {
     Packet receivePacket() throws IOException {
         discardPacket();
         socket.readAtLeast(buffer.limit(Packet.PREFIX_BYTES), Packet.PREFIX_BYTES);
+        int addedBytes = receivesChecksums ? 0 : Packet.addChecksumLength(buffer, format);
         frameBytes = Packet.readFrameLength(buffer, context.settings().maxPacketBytes());
         int readLimit = frameBytes + Packet.PREFIX_BYTES;
         if (readLimit > buffer.capacity()) {
             growBuffer(readLimit);
         }
+        if (addedBytes > 0) {
+            int headerEnd = Packet.readHeaderEnd(buffer);
+            socket.readAtLeast(buffer.limit(headerEnd), headerEnd);
+            buffer.limit(readLimit).position(headerEnd + addedBytes);
+        }
         socket.readAtLeast(buffer.limit(readLimit), frameBytes);
-        return Packet.parseFrame(buffer.slice(0, frameBytes), format);
+        Packet packet = Packet.parseFrame(buffer.slice(0, frameBytes), format);
+        if (addedBytes > 0) {
+            packet.checksums().duplicate().put(format.computeChecksums(packet.data()));
+        }
+        return packet;
     }
 
     /** Returns whether the sender has begun another packet, which it will finish without waiting for an ack. */

@@ -76,7 +76,7 @@ final class PipelineWrite implements AutoCloseable {
         if (resumesLast) {
             runSetupStep(this::syncReplica);
         }
-        forwardRequest(SyncConfirmations.shouldOffer(
+        forwardRequest(format, SyncConfirmations.shouldOffer(
                 request, authorization.earlyAcks() || context.settings().syncOnFlush()));
         disk.setStallHandler(replaceable && !client.isRecovering() ? this::refuseForStalledDisk : null);
         BlockOpResponseProto earlyResponse = null;
@@ -138,7 +138,7 @@ final class PipelineWrite implements AutoCloseable {
         }
     }
 
-    private void forwardRequest(boolean offersConfirmations) throws IOException {
+    private void forwardRequest(ChecksumFormat format, boolean offersConfirmations) throws IOException {
         if (request.getTargetsCount() == 0) {
             return;
         }
@@ -149,6 +149,7 @@ final class PipelineWrite implements AutoCloseable {
                     next.getId(),
                     request.toBuilder()
                             .removeTargets(0)
+                            .setRequestedChecksum(WireFormat.encodeChecksumFormat(format))
                             .setSource(SyncConfirmations.createSource(next, offersConfirmations))
                             .build(),
                     client.canRecover());

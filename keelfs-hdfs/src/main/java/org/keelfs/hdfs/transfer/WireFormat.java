@@ -78,11 +78,11 @@ public final class WireFormat {
                 .build();
     }
 
+    /** Returns the format of a request's packets, after {@link PacketReceiver} has added the checksums that they lack. */
     static ChecksumFormat decodeChecksumFormat(ChecksumProto checksum) throws ProtocolException {
         Algorithm algorithm = switch (checksum.getType()) {
-            case CHECKSUM_CRC32C -> Algorithm.CRC32C;
+            case CHECKSUM_CRC32C, CHECKSUM_NULL -> Algorithm.CRC32C;
             case CHECKSUM_CRC32 -> Algorithm.CRC32;
-            case CHECKSUM_NULL -> throw new ProtocolException("dfs.checksum.type is NULL; expected CRC32C or CRC32");
         };
         try {
             return new ChecksumFormat(algorithm, checksum.getBytesPerChecksum());

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.transfer;
 
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_STREAMING_RECOVERY;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR;
@@ -41,6 +42,28 @@ final class PipelineWriteTest extends DataTransferTestBase {
             assertThat(readRange(node, 1, 0, contents.length)).isEqualTo(contents);
         }
         assertThat(readRange(0, 1, 524_000, 1000)).isEqualTo(Arrays.copyOfRange(contents, 523_776, 525_312));
+    }
+
+    /** Spark's streaming checkpoints and Delta Lake's log disable checksums, whatever the configuration says. */
+    @Test
+    void addsChecksumsToPacketsThatHaveNone() throws IOException {
+        OpWriteBlockProto.Builder request = createWrite(PIPELINE_SETUP_CREATE, 0, 0, addresses.subList(1, 3)).toBuilder();
+        request.getRequestedChecksumBuilder().setType(ChecksumTypeProto.CHECKSUM_NULL);
+        WireClient pipeline = connect(0);
+        assertThat(pipeline.sendRequest(WireFormat.WRITE_BLOCK, request.build())).isEqualTo(WireFormat.SUCCESS);
+
+        // The second packet repeats a partial chunk, and the third is larger than a pooled buffer.
+        int[][] ranges = {{0, 700}, {512, 65_536}, {65_536, contents.length}, {contents.length, contents.length}};
+        for (int[] range : ranges) {
+            pipeline.sendBytes(pipeline.encodePacketWithoutChecksums(contents, range[0], range[1]));
+        }
+
+        for (int[] _ : ranges) {
+            assertThat(pipeline.readPacketAck().getReplyList()).containsExactly(SUCCESS, SUCCESS, SUCCESS);
+        }
+        for (int node = 0; node < 3; node++) {
+            assertThat(readRange(node, 1, 0, contents.length)).isEqualTo(contents);
+        }
     }
 
     /** hdfs-native shuts down its sending side after the last packet. */

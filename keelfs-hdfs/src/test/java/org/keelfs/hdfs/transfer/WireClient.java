@@ -39,6 +39,16 @@ final class WireClient implements Closeable {
         return encodePacket(contents, start, end, false);
     }
 
+    /** Like {@link #encodePacket}, as a writer with the checksum type NULL does. */
+    byte[] encodePacketWithoutChecksums(byte[] contents, int start, int end) {
+        ByteBuffer packet = ByteBuffer.wrap(encodePacket(contents, start, end));
+        int headerEnd = Packet.PREFIX_BYTES + packet.getChar(Integer.BYTES);
+        return ByteBuffer.allocate(headerEnd + end - start)
+                .put(packet.putInt(0, Integer.BYTES + end - start).limit(headerEnd))
+                .put(contents, start, end - start)
+                .array();
+    }
+
     /** Sends {@code contents[start, end)} as the packet that ends an {@code hsync}. */
     PipelineAckProto sendSyncPacket(byte[] contents, int start, int end) throws IOException {
         sendBytes(encodePacket(contents, start, end, true));
