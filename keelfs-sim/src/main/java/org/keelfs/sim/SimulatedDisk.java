@@ -114,11 +114,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public List<String> list(Path directory) throws IOException {
+    public void visitNames(Path directory, Consumer<String> visitor) throws IOException {
         checkAccess(directory);
         List<String> names = List.copyOf(getDirectory(directory).entries.keySet());
         listedEntryCount += names.size();
-        return names;
+        names.forEach(visitor);
     }
 
     @Override

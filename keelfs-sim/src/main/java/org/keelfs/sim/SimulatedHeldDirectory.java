@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.sim.Inode.Directory;
@@ -59,8 +60,8 @@ final class SimulatedHeldDirectory implements HeldDirectory {
     }
 
     @Override
-    public List<String> list(Path directory) throws IOException {
-        return disk.list(locatePath(directory));
+    public void visitNames(Path directory, Consumer<String> visitor) throws IOException {
+        disk.visitNames(locatePath(directory), visitor);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.dataset.InventoryFile;
@@ -195,9 +196,7 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     }
 
     @Override
-    public List<TrashedReplica> listTrash() {
-        return List.of();
-    }
+    public void visitTrash(Consumer<TrashedReplica> visitor) {}
 
     @Override
     public Replica restoreReplica(TrashedReplica trashed) throws ReplicaException {

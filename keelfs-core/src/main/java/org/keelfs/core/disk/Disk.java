@@ -4,7 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A file system. Every method blocks and is thread-safe. File contents survive power loss only after
@@ -34,8 +36,16 @@ public interface Disk {
 
     long getSize(Path file) throws IOException;
 
+    /** Passes each name in {@code directory} to {@code visitor}, in any order, and holds none of them. */
+    void visitNames(Path directory, Consumer<String> visitor) throws IOException;
+
     /** Returns the names in {@code directory}, sorted. */
-    List<String> list(Path directory) throws IOException;
+    default List<String> list(Path directory) throws IOException {
+        List<String> names = new ArrayList<>();
+        visitNames(directory, names::add);
+        names.sort(null);
+        return names;
+    }
 
     /** Creates {@code directory} and its missing ancestors, and makes each new entry durable. */
     void createDirectories(Path directory) throws IOException;

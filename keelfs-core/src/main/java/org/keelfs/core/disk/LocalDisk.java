@@ -20,9 +20,9 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.keelfs.core.libc.Descriptors;
 
 /** The operating system's file system. */
@@ -107,9 +107,9 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public List<String> list(Path directory) throws IOException {
+    public void visitNames(Path directory, Consumer<String> visitor) throws IOException {
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
-            return readNames(directory, entries);
+            visitEntries(directory, entries, visitor);
         }
     }
 
@@ -118,7 +118,9 @@ public final class LocalDisk implements Disk {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
-            Files.createDirectories(directory);
+            // A node's directories hold every user's data, so they are private under any umask.
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             syncDirectory(parent);
         }
     }
@@ -173,14 +175,12 @@ public final class LocalDisk implements Disk {
     }
 
     /** Returns the sorted names of the {@code entries} of {@code directory}. */
-    static List<String> readNames(Path directory, DirectoryStream<Path> entries) throws IOException {
-        List<String> names = new ArrayList<>();
+    static void visitEntries(Path directory, DirectoryStream<Path> entries, Consumer<String> visitor)
+            throws IOException {
         try {
-            entries.forEach(entry -> names.add(entry.getFileName().toString()));
+            entries.forEach(entry -> visitor.accept(entry.getFileName().toString()));
         } catch (DirectoryIteratorException e) {
             throw new IOException("cannot list " + directory, e);
         }
-        names.sort(null);
-        return names;
     }
 }

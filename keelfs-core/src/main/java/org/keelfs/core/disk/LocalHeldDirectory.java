@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.LocalDisk.LocalFile;
 import org.keelfs.core.libc.Descriptors;
@@ -134,12 +135,13 @@ public final class LocalHeldDirectory implements HeldDirectory {
     }
 
     @Override
-    public List<String> list(Path directory) throws IOException {
+    public void visitNames(Path directory, Consumer<String> visitor) throws IOException {
         LocalHeldDirectory holder = findHolder(directory);
-        return holder.runOperation(directory, path -> {
+        holder.runOperation(directory, path -> {
             try (DirectoryStream<Path> entries = holder.stream.newDirectoryStream(path)) {
-                return LocalDisk.readNames(directory, entries);
+                LocalDisk.visitEntries(directory, entries, visitor);
             }
+            return path;
         });
     }
 

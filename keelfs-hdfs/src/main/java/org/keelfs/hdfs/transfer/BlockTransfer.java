@@ -90,7 +90,8 @@ final class BlockTransfer {
             try (ReplicaWriter writer = context.replicas()
                             .store()
                             .createCopy(block.getBlockId(), block.getGenerationStamp(), format);
-                    PacketReceiver receiver = new PacketReceiver(source, format, /* receivesChecksums= */ true, context, 0)) {
+                    PacketReceiver receiver =
+                            new PacketReceiver(source, format, /* receivesChecksums= */ true, context, 0)) {
                 source.writeMessage(WireFormat.SUCCESS);
                 Packet packet;
                 do {

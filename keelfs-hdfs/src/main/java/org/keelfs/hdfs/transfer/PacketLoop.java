@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.transfer;
 
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -96,7 +96,8 @@ final class PacketLoop {
     /** Returns when the connections can be closed, and whether the upstream one can carry another request instead. */
     boolean run() {
         context.openPipelines().add(this);
-        try (PacketReceiver receiver = new PacketReceiver(upstream, format, receivesChecksums, context, downstreamCount)) {
+        try (PacketReceiver receiver =
+                new PacketReceiver(upstream, format, receivesChecksums, context, downstreamCount)) {
             try {
                 boolean expectingMore = true;
                 while (expectingMore) {

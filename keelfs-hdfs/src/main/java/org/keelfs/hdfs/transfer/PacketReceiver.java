@@ -23,7 +23,12 @@ final class PacketReceiver implements AutoCloseable {
     private int frameBytes;
 
     /** Without {@code receivesChecksums}, as from Spark's checkpoints and Delta Lake's log, it adds those of {@code format}. */
-    PacketReceiver(DataSocket socket, ChecksumFormat format, boolean receivesChecksums, TransferContext context, int downstreamCount) {
+    PacketReceiver(
+            DataSocket socket,
+            ChecksumFormat format,
+            boolean receivesChecksums,
+            TransferContext context,
+            int downstreamCount) {
         this.receivesChecksums = receivesChecksums;
         this.downstreamCount = downstreamCount;
         this.socket = socket;

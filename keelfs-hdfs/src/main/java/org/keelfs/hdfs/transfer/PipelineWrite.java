@@ -76,8 +76,10 @@ final class PipelineWrite implements AutoCloseable {
         if (resumesLast) {
             runSetupStep(this::syncReplica);
         }
-        forwardRequest(format, SyncConfirmations.shouldOffer(
-                request, authorization.earlyAcks() || context.settings().syncOnFlush()));
+        forwardRequest(
+                format,
+                SyncConfirmations.shouldOffer(
+                        request, authorization.earlyAcks() || context.settings().syncOnFlush()));
         disk.setStallHandler(replaceable && !client.isRecovering() ? this::refuseForStalledDisk : null);
         BlockOpResponseProto earlyResponse = null;
         if (resumesLast) {

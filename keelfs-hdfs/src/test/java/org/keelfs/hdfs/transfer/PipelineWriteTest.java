@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.transfer;
 
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_STREAMING_RECOVERY;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR;
@@ -24,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,10 +47,12 @@ final class PipelineWriteTest extends DataTransferTestBase {
     /** Spark's streaming checkpoints and Delta Lake's log disable checksums, whatever the configuration says. */
     @Test
     void addsChecksumsToPacketsThatHaveNone() throws IOException {
-        OpWriteBlockProto.Builder request = createWrite(PIPELINE_SETUP_CREATE, 0, 0, addresses.subList(1, 3)).toBuilder();
+        OpWriteBlockProto.Builder request =
+                createWrite(PIPELINE_SETUP_CREATE, 0, 0, addresses.subList(1, 3)).toBuilder();
         request.getRequestedChecksumBuilder().setType(ChecksumTypeProto.CHECKSUM_NULL);
         WireClient pipeline = connect(0);
-        assertThat(pipeline.sendRequest(WireFormat.WRITE_BLOCK, request.build())).isEqualTo(WireFormat.SUCCESS);
+        assertThat(pipeline.sendRequest(WireFormat.WRITE_BLOCK, request.build()))
+                .isEqualTo(WireFormat.SUCCESS);
 
         // The second packet repeats a partial chunk, and the third is larger than a pooled buffer.
         int[][] ranges = {{0, 700}, {512, 65_536}, {65_536, contents.length}, {contents.length, contents.length}};

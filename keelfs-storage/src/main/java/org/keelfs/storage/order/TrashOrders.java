@@ -1,10 +1,11 @@
 package org.keelfs.storage.order;
 
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ListTrashOrder;
 import org.keelfs.core.order.proto.OrderResult;
@@ -24,19 +25,12 @@ import org.slf4j.LoggerFactory;
 final class TrashOrders {
     private static final Logger LOG = LoggerFactory.getLogger(TrashOrders.class);
 
-    private static final Comparator<TrashedReplica> LISTING_ORDER = Comparator.comparing(
-            TrashedReplica::replica,
-            Comparator.comparingLong(Replica::blockId)
-                    .thenComparing(Replica::generationStamp, Comparator.reverseOrder())
-                    .thenComparing(Replica::length, Comparator.reverseOrder()));
-
     private final ReplicaStore store;
     private final Runnable rejectionRechecker;
 
-    /** The latest listing, until its last page has been returned. */
-    private List<TrashedReplica> listing = List.of();
+    /** The latest listing, unless it has ended or an order is reading its next page. */
+    private final AtomicReference<@Nullable TrashListing> pausedListing = new AtomicReference<>();
 
-    private int nextIndex;
     private volatile Map<ReplicaVersion, TrashedReplica> latestPage = Map.of();
 
     /** {@code rejectionRechecker} runs at the start of each listing, which follows a restore. */
@@ -47,16 +41,16 @@ final class TrashOrders {
 
     OrderResult listTrash(ListTrashOrder order) throws IOException {
         if (order.getStartIndex() != 0) {
-            return takePage(order.getStartIndex());
+            TrashListing listing = pausedListing.getAndSet(null);
+            return listing != null && listing.getNextIndex() == order.getStartIndex()
+                    ? takePage(listing)
+                    : OrderProtocol.createResult(
+                            Outcome.OUTCOME_FAILED, "no listing continues at start_index " + order.getStartIndex());
         }
         // A writer of the discarded history needs no metadata server to have its flushes acknowledged.
         store.stopWriters(order.getEndStamp());
         rejectionRechecker.run();
-        return startListing(store.listTrash().stream()
-                .filter(trashed -> trashed.replica().state() != ReplicaState.CORRUPT
-                        && trashed.replica().generationStamp() < order.getEndStamp())
-                .sorted(LISTING_ORDER)
-                .toList());
+        return takePage(new TrashListing(store, order.getEndStamp()));
     }
 
     /** Tries every item. The result names the blocks of those that failed. */
@@ -97,29 +91,15 @@ final class TrashOrders {
         return true;
     }
 
-    private synchronized OrderResult startListing(List<TrashedReplica> entries) {
-        listing = entries;
-        nextIndex = 0;
-        return takePage(0);
-    }
-
-    private synchronized OrderResult takePage(int startIndex) {
-        if (startIndex != nextIndex) {
-            return OrderProtocol.createResult(
-                    Outcome.OUTCOME_FAILED, "start_index is " + startIndex + ", expected 0 or " + nextIndex);
-        }
-        nextIndex = Math.min(startIndex + OrderProtocol.MAX_BLOCKS_PER_ORDER, listing.size());
-        List<TrashedReplica> entries = listing.subList(startIndex, nextIndex);
+    private OrderResult takePage(TrashListing listing) throws IOException {
+        List<TrashedReplica> entries = listing.takePage();
         Map<ReplicaVersion, TrashedReplica> entriesByVersion = new HashMap<>();
         entries.forEach(trashed -> entriesByVersion.put(getVersion(trashed), trashed));
         latestPage = entriesByVersion;
         TrashPage.Builder page = TrashPage.newBuilder()
                 .addAllReplicas(entries.stream().map(TrashOrders::getVersion).toList())
-                .setLast(nextIndex == listing.size());
-        if (page.getLast()) {
-            listing = List.of();
-            nextIndex = 0;
-        }
+                .setLast(listing.isFinished());
+        pausedListing.set(listing.isFinished() ? null : listing);
         return OrderResult.newBuilder()
                 .setOutcome(Outcome.OUTCOME_DONE)
                 .setTrashPage(page)

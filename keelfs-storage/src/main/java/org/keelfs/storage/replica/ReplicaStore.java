@@ -1,8 +1,11 @@
 package org.keelfs.storage.replica;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * All replicas of one storage node. Thread-safe. The methods declared here block on a disk, so they run
@@ -126,10 +129,18 @@ public interface ReplicaStore extends ReplicaInventory {
     /** Makes a few synced test writes on a serving volume, for the caller to time. A store without disks does nothing. */
     default void probeVolume(int volumeIndex) throws IOException {}
 
-    /** Lists the replicas in the trash of every serving volume. */
-    List<TrashedReplica> listTrash() throws IOException;
+    /** Passes each replica in the trash of every serving volume to {@code visitor}, in any order. */
+    void visitTrash(Consumer<TrashedReplica> visitor) throws IOException;
 
-    /** Moves a result of {@link #listTrash} back. Fails with EXISTS if the node has a replica of the block. */
+    /** Returns all that {@link #visitTrash} passes. A full trash does not fit in a node's heap, so no node calls this. */
+    default List<TrashedReplica> listTrash() throws IOException {
+        List<TrashedReplica> replicas = new ArrayList<>();
+        visitTrash(replicas::add);
+        replicas.sort(Comparator.comparingLong(TrashedReplica::deletedAtMillis));
+        return replicas;
+    }
+
+    /** Moves a result of {@link #visitTrash} back. Fails with EXISTS if the node has a replica of the block. */
     Replica restoreReplica(TrashedReplica trashed) throws IOException;
 
     /** Returns the bytes last passed to {@link #saveNodeState}, also before a restart; initially empty. Never blocks. */

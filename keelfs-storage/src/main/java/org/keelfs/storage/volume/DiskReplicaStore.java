@@ -3,12 +3,12 @@ package org.keelfs.storage.volume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
@@ -398,14 +398,15 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
-    public List<TrashedReplica> listTrash() throws IOException {
-        List<TrashedReplica> replicas = new ArrayList<>();
+    public void visitTrash(Consumer<TrashedReplica> visitor) throws IOException {
         for (Volume volume : volumeSet.getVolumes()) {
             if (volume.isServing()) {
-                volume.runChecked(volume.getTrash()::listEntries).forEach(entry -> replicas.add(entry.toReplica()));
+                volume.runChecked(() -> {
+                    volume.getTrash().visitEntries(entry -> visitor.accept(entry.toReplica()));
+                    return volume;
+                });
             }
         }
-        return replicas;
     }
 
     @Override

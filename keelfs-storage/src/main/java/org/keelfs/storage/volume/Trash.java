@@ -1,11 +1,14 @@
 package org.keelfs.storage.volume;
 
+import com.google.common.collect.MinMaxPriorityQueue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,14 @@ import org.keelfs.storage.replica.TrashedReplica;
  */
 final class Trash {
     private static final Pattern NAME_PATTERN = Pattern.compile("([0-9]{1,18})-(.*)");
+
+    private static final Comparator<Entry> OLDEST_FIRST =
+            Comparator.comparingLong(Entry::deletedAtMillis).thenComparing(Entry::file);
+
+    private static final int MIN_QUEUE_SIZE = 1000;
+
+    /** A listing queues one in this many entries, which bounds both the memory and the names read for each purged entry. */
+    private static final int ENTRIES_PER_QUEUED_ENTRY = 100;
 
     record Entry(int volumeIndex, long deletedAtMillis, ReplicaName name, Path file) {
         TrashedReplica toReplica() {
@@ -37,8 +48,13 @@ final class Trash {
     /** Held while files leave the trash, which can take long and must not delay {@link #addFile}. */
     private final LockTable removalLock = new LockTable();
 
+    /** The oldest entries of the latest listing. Guarded by {@link #removalLock}. */
+    private Queue<Entry> oldestEntries = new ArrayDeque<>();
+
     private long usedBytes;
-    private long oldestDeletionMillis = Long.MAX_VALUE;
+
+    /** It can be too high until the next listing. */
+    private long entryCount;
 
     Trash(Disk disk, Clock clock, int volumeIndex, Path directory, Duration retention) {
         this.volumeIndex = volumeIndex;
@@ -52,9 +68,7 @@ final class Trash {
 
     /** Accounts for the entries that earlier processes left. */
     void loadEntries() throws IOException {
-        for (Entry entry : listEntries()) {
-            recordEntry(entry.deletedAtMillis(), entry.name().length());
-        }
+        visitEntries(entry -> addUsage(1, entry.name().length()));
     }
 
     synchronized long getUsedBytes() {
@@ -67,7 +81,7 @@ final class Trash {
         long nowMillis = Math.max(0, Math.max(clock.wallTimeMillis(), startWallMillis + getUptimeMillis()));
         Path trashFile = directory.resolve(nowMillis + "-" + name);
         disk.rename(file, trashFile);
-        recordEntry(nowMillis, name.length());
+        addUsage(1, name.length());
         return trashFile;
     }
 
@@ -80,17 +94,14 @@ final class Trash {
         }
     }
 
-    /** Returns the entries, oldest first. */
-    List<Entry> listEntries() throws IOException {
-        List<Entry> entries = new ArrayList<>();
-        for (String fileName : disk.list(directory)) {
+    /** Passes each entry to {@code visitor}, in any order. A trash can have more entries than fit in the heap. */
+    void visitEntries(Consumer<Entry> visitor) throws IOException {
+        disk.visitNames(directory, fileName -> {
             Entry entry = parseEntry(fileName);
             if (entry != null) {
-                entries.add(entry);
+                visitor.accept(entry);
             }
-        }
-        entries.sort(Comparator.comparingLong(Entry::deletedAtMillis));
-        return entries;
+        });
     }
 
     /** Returns null if {@code fileName} is not the name of an entry. */
@@ -110,24 +121,26 @@ final class Trash {
     long purgeEntries(long neededBytes, long neededInodeCount) throws IOException {
         long expiryMillis = getExpiryMillis();
         try (var _ = removalLock.acquire(volumeIndex)) {
-            if (!beginPurge(expiryMillis, neededBytes > 0 || neededInodeCount > 0)) {
-                return 0;
-            }
             long freedBytes = 0;
             long deletedCount = 0;
-            for (Entry entry : listEntries()) {
-                if (entry.deletedAtMillis() > expiryMillis
-                        && freedBytes >= neededBytes
-                        && deletedCount >= neededInodeCount) {
-                    recordEntry(entry.deletedAtMillis(), 0);
-                    break;
+            while (true) {
+                boolean needsSpace = freedBytes < neededBytes || deletedCount < neededInodeCount;
+                if (oldestEntries.isEmpty() && (needsSpace || (expiryMillis >= 0 && getEntryCount() > 0))) {
+                    queueOldestEntries();
                 }
-                freedBytes += disk.getSize(entry.file());
-                disk.delete(entry.file());
-                releaseEntry(entry);
-                deletedCount++;
+                Entry entry = oldestEntries.peek();
+                if (entry == null || (!needsSpace && entry.deletedAtMillis() > expiryMillis)) {
+                    return deletedCount;
+                }
+                // The entry may have been restored since the listing.
+                if (disk.exists(entry.file())) {
+                    freedBytes += disk.getSize(entry.file());
+                    disk.delete(entry.file());
+                    releaseEntry(entry);
+                    deletedCount++;
+                }
+                oldestEntries.remove();
             }
-            return deletedCount;
         }
     }
 
@@ -146,21 +159,30 @@ final class Trash {
         return (clock.nowNanos() - startNanos) / 1_000_000;
     }
 
-    /** Listing a large trash is costly, so entries may outlive their retention by a hundredth of it. */
-    private synchronized boolean beginPurge(long expiryMillis, boolean needsSpace) {
-        if (!needsSpace && oldestDeletionMillis > expiryMillis - retentionMillis / 100) {
-            return false;
-        }
-        oldestDeletionMillis = Long.MAX_VALUE;
-        return true;
+    private void queueOldestEntries() throws IOException {
+        long expectedCount = getEntryCount();
+        Queue<Entry> entries = MinMaxPriorityQueue.orderedBy(OLDEST_FIRST)
+                .maximumSize((int) Math.max(MIN_QUEUE_SIZE, expectedCount / ENTRIES_PER_QUEUED_ENTRY))
+                .create();
+        LongAdder listedCount = new LongAdder();
+        visitEntries(entry -> {
+            entries.offer(entry);
+            listedCount.increment();
+        });
+        addUsage(listedCount.sum() - expectedCount, 0);
+        oldestEntries = entries;
     }
 
-    private synchronized void recordEntry(long deletedAtMillis, long length) {
-        oldestDeletionMillis = Math.min(oldestDeletionMillis, deletedAtMillis);
-        usedBytes += length;
+    private synchronized long getEntryCount() {
+        return entryCount;
     }
 
-    private synchronized void releaseEntry(Entry entry) {
-        usedBytes -= entry.name().length();
+    private synchronized void addUsage(long addedEntryCount, long addedBytes) {
+        entryCount += addedEntryCount;
+        usedBytes += addedBytes;
+    }
+
+    private void releaseEntry(Entry entry) {
+        addUsage(-1, -entry.name().length());
     }
 }

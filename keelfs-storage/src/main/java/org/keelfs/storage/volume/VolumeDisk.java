@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
@@ -133,8 +134,11 @@ final class VolumeDisk implements HeldDirectory {
     }
 
     @Override
-    public List<String> list(Path directory) throws IOException {
-        return runCall(untimedCalls, () -> getHeldRoot().list(directory));
+    public void visitNames(Path directory, Consumer<String> visitor) throws IOException {
+        runCall(untimedCalls, () -> {
+            getHeldRoot().visitNames(directory, visitor);
+            return directory;
+        });
     }
 
     @Override

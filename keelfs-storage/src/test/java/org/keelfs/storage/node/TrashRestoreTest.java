@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.core.order.OrderProtocol.MAX_BLOCKS_PER_ORDER;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,23 @@ class TrashRestoreTest {
 
         assertThat(disk.getListedEntryCount() - initialEntryCount).isEqualTo(MAX_BLOCKS_PER_ORDER + 1);
         assertThat(storage.store.listTrash()).isEmpty();
+    }
+
+    @Test
+    void listsATrashOfSeveralBatchesWholeAndInOrder() throws IOException {
+        List<ReplicaVersion> expectedReplicas = new ArrayList<>();
+        for (long blockId = 1; blockId <= 10_500; blockId++) {
+            expectedReplicas.add(trashReplica(blockId, 10, 1));
+        }
+
+        List<ReplicaVersion> replicas = new ArrayList<>();
+        TrashPage page;
+        do {
+            page = listTrash(100, replicas.size()).getTrashPage();
+            replicas.addAll(page.getReplicasList());
+        } while (!page.getLast() && page.getReplicasCount() > 0);
+
+        assertThat(replicas).isEqualTo(expectedReplicas);
     }
 
     @Test
