@@ -72,10 +72,13 @@ final class NodeKeys implements AutoCloseable {
         Map<String, Endpoint> endpoints = new LinkedHashMap<>();
 
         NodeList.listNodes(client, List.of(NodeKind.METADATA_SERVER, NodeKind.JOURNAL_NODE))
-                .forEach((name, address) -> endpoints.put(
-                        name,
-                        new Endpoint(
-                                address, NodeKind.ofName(name) == NodeKind.METADATA_SERVER ? Port.ADMIN : Port.PEER)));
+                .forEach((name, node) -> {
+                    // Each node polls the secret file by itself, so one that returns needs no reload.
+                    if (!node.mayBeStopped()) {
+                        Port port = NodeKind.ofName(name) == NodeKind.METADATA_SERVER ? Port.ADMIN : Port.PEER;
+                        endpoints.put(name, new Endpoint(node.address(), port));
+                    }
+                });
         skippedNodes.forEach(endpoints::remove);
         return endpoints;
     }

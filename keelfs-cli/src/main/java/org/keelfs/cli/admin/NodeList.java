@@ -16,23 +16,25 @@ import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 final class NodeList {
     private NodeList() {}
 
-    /** Returns the members of {@code memberKinds} and the storage nodes that are neither lost nor decommissioned, by name. */
-    static Map<String, NodeAddress> listNodes(AdminClient client, List<NodeKind> memberKinds) throws AdminException {
+    /** {@code mayBeStopped} is set for a lost or decommissioned storage node, which can still run and return to service. */
+    record Node(NodeAddress address, boolean mayBeStopped) {}
+
+    /** Returns the members of {@code memberKinds} and all storage nodes, by name. */
+    static Map<String, Node> listNodes(AdminClient client, List<NodeKind> memberKinds) throws AdminException {
         StatusRequest request = StatusRequest.newBuilder().setIncludeNodes(true).build();
         ServerStatus status = client.call(AdminOperation.STATUS, request, "");
-        Map<String, NodeAddress> addresses = new LinkedHashMap<>();
+        Map<String, Node> nodes = new LinkedHashMap<>();
         for (NodeKind kind : memberKinds) {
             client.getMembers()
                     .getList(kind.getMemberKind())
                     .addresses()
-                    .forEach((index, address) -> addresses.put(kind.getNodeName(index), address));
+                    .forEach((index, address) -> nodes.put(kind.getNodeName(index), new Node(address, false)));
         }
         for (StorageNodeStatus node : status.getNodesList()) {
-            if (node.getState() != StorageNodeStatus.State.LOST
-                    && node.getState() != StorageNodeStatus.State.DECOMMISSIONED) {
-                addresses.put(node.getName(), new NodeAddress(node.getHost(), node.getPort()));
-            }
+            boolean mayBeStopped = node.getState() == StorageNodeStatus.State.LOST
+                    || node.getState() == StorageNodeStatus.State.DECOMMISSIONED;
+            nodes.put(node.getName(), new Node(new NodeAddress(node.getHost(), node.getPort()), mayBeStopped));
         }
-        return addresses;
+        return nodes;
     }
 }

@@ -1,5 +1,7 @@
 package org.keelfs.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,19 +38,25 @@ final class ReloadCommand extends AdminSubcommand {
         ClusterSecret secret = ClusterSecret.load(configuration);
         NodeTls tls = NodeTls.load(configuration);
         Map<String, CompletableFuture<Reloader.Result>> resultsByNode = new LinkedHashMap<>();
-        NodeList.listNodes(client, List.of(NodeKind.METADATA_SERVER, NodeKind.ROUTER, NodeKind.JOURNAL_NODE))
-                .forEach((name, address) -> resultsByNode.put(
-                        name,
-                        CompletableFuture.supplyAsync(
-                                () -> ReloadEndpoint.requestReload(getHttpAddress(name, address), secret, tls),
-                                Thread::startVirtualThread)));
+        Map<String, NodeList.Node> nodes =
+                NodeList.listNodes(client, List.of(NodeKind.METADATA_SERVER, NodeKind.ROUTER, NodeKind.JOURNAL_NODE));
+        nodes.forEach((name, node) -> resultsByNode.put(
+                name,
+                CompletableFuture.supplyAsync(
+                        () -> ReloadEndpoint.requestReload(getHttpAddress(name, node.address()), secret, tls),
+                        Thread::startVirtualThread)));
         Map<Reloader.Result, Group> groups = new LinkedHashMap<>();
         resultsByNode.forEach(
                 (name, future) -> groups.computeIfAbsent(future.join(), result -> new Group(new ArrayList<>(), result))
                         .nodes()
                         .add(name));
         output.print(List.copyOf(groups.values()), ReloadCommand::formatGroups);
-        return groups.keySet().stream().allMatch(result -> result.error().isEmpty())
+        return nodes.entrySet().stream()
+                        .allMatch(node -> node.getValue().mayBeStopped()
+                                || requireNonNull(resultsByNode.get(node.getKey()))
+                                        .join()
+                                        .error()
+                                        .isEmpty())
                 ? ExitCode.SUCCESS
                 : ExitCode.FAILURE;
     }

@@ -136,10 +136,11 @@ record AuditEntry(
                     new Action(
                             call.request().getName().getUploadId().isEmpty() ? "delete" : "abortUpload",
                             formatPath(call.request().getName()));
-                // Each further poll would repeat the line.
-                case ClientRequest.ReadChanges call
-                when call.request().getMaxWaitMillis() == 0 ->
+                case ClientRequest.ReadChanges call ->
                     new Action("watch", call.request().getPath());
+                case ClientRequest.ReadAllChanges _ -> new Action("getEditsFromTxid", "null");
+                case ClientRequest.ListUploads call ->
+                    new Action("listUploads", formatPath(call.request().getName()));
                 case ClientRequest.CommitCompaction call ->
                     new Action(
                             "compact",

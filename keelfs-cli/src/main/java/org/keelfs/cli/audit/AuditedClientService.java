@@ -84,10 +84,10 @@ public final class AuditedClientService implements ClientService {
     }
 
     @Override
-    public void recordDenial(CallContext context, String command) {
+    public void recordCall(CallContext context, String command, boolean allowed) {
         writer.addEntry(new AuditEntry(
                 System.currentTimeMillis(),
-                false,
+                allowed,
                 context.user(),
                 context.clientHost(),
                 new AuditEntry.Action(command, "null", null),
@@ -156,8 +156,7 @@ public final class AuditedClientService implements ClientService {
                         context.credential(),
                         AuditDetails.ofCall(request, result)));
             } else if (!allowed) {
-                recordDenial(
-                        context, StringUtils.uncapitalize(request.getClass().getSimpleName()));
+                recordCall(context, StringUtils.uncapitalize(request.getClass().getSimpleName()), /* allowed= */ false);
             }
         }
     }

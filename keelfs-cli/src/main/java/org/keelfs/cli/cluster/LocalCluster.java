@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -481,7 +482,9 @@ public final class LocalCluster implements AutoCloseable {
         settingsByNodeName
                 .getOrDefault(node.getName(), Map.of())
                 .forEach((key, value) -> command.add("--set=" + key + "=" + value));
-        Files.createDirectories(node.getDirectory());
+        // The node inherits the caller's umask, and its log names users' paths.
+        Files.setPosixFilePermissions(
+                Files.createDirectories(node.getDirectory()), PosixFilePermissions.fromString("rwx------"));
         node.start(command);
     }
 

@@ -25,7 +25,6 @@ import org.keelfs.hdfs.sasl.KerberosSettings;
 import org.keelfs.hdfs.sasl.Protection;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
-import org.keelfs.metadata.namespace.NamespaceSettings;
 
 /** The Hadoop configuration with which any client reaches a cluster and follows its failovers. */
 public final class ClientConfiguration {
@@ -51,10 +50,6 @@ public final class ClientConfiguration {
 
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
-
-    /** A plain {@code -expunge} deletes by the client's clock and this age, 100 years. So it leaves the expiry to the server. */
-    private static final String EXPUNGE_AGE_MINUTES =
-            Long.toString(Duration.ofDays(36_500).toMinutes());
 
     private static final String RPC_TIMEOUT_KEY = "ipc.client.rpc-timeout.ms";
     private static final String RPC_TIMEOUT_VARIABLE = "keelfs.java.rpc-timeout.ms";
@@ -177,9 +172,7 @@ public final class ClientConfiguration {
                 // HBase would exclude a node for six hours after one timeout, which leaves a small cluster's logs short
                 // of replicas.
                 "hbase.regionserver.async.wal.max.exclude.datanode.count",
-                "0",
-                "fs.trash.interval",
-                configuration.get(NamespaceSettings.TRASH_RETENTION).isZero() ? "0" : EXPUNGE_AGE_MINUTES));
+                "0"));
         if (SecuritySettings.isSecure(configuration)) {
             properties.put("hadoop.security.authentication", "kerberos");
             properties.put("hadoop.security.auth_to_local", configuration.get(KerberosSettings.AUTH_TO_LOCAL));

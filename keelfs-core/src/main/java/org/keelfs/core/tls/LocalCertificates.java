@@ -31,11 +31,11 @@ public final class LocalCertificates {
 
     /** Writes or replaces the three files in {@code directory}, which only their owner can read. */
     public static void writeFiles(Path directory) throws IOException {
-        writeFiles(directory, "-1d", 3650);
+        writeFiles(directory, "-1d", 3650, "localhost");
     }
 
-    /** The same, with a node certificate that is valid for {@code dayCount} days from {@code startDate}, in keytool's syntax. */
-    public static void writeFiles(Path directory, String startDate, int dayCount) throws IOException {
+    /** The same, with a node certificate that is valid for {@code dayCount} days from {@code startDate}, in keytool's syntax, and also names {@code hostName}. */
+    public static void writeFiles(Path directory, String startDate, int dayCount, String hostName) throws IOException {
         Path temporaryDirectory = Files.createTempDirectory(Files.createDirectories(directory), "keytool");
         Path storeFile = temporaryDirectory.resolve("keys.p12");
         try {
@@ -44,7 +44,7 @@ public final class LocalCertificates {
                     "-alias ca -dname CN=keelfs-local-ca -ext bc:c -ext ku:c=keyCertSign -startdate -1d -validity 3650");
             generateKeyPair(
                     storeFile,
-                    "-alias node -signer ca -dname CN=keelfs-local-node -ext san=ip:127.0.0.1,dns:localhost"
+                    "-alias node -signer ca -dname CN=keelfs-local-node -ext san=ip:127.0.0.1,dns:" + hostName
                             + " -ext eku=serverAuth,clientAuth -startdate " + startDate + " -validity " + dayCount);
             KeyStore store = KeyStore.getInstance(storeFile.toFile(), STORE_PASSWORD.toCharArray());
             writePem(

@@ -77,16 +77,26 @@ public final class NodeTls {
     }
 
     private record Contexts(PemFiles files, SslContext client, SslContext server, Instant expiry) {
-        void runTestHandshake() throws IOException {
+        /** Checks the certificate's names too, unless {@code host} is null. */
+        void runTestHandshake(@Nullable String host) throws IOException {
+            TlsSelfTest.runHandshake(
+                    host == null ? createAnyHostClient() : client.newHandler(ByteBufAllocator.DEFAULT, host, -1),
+                    server.newHandler(ByteBufAllocator.DEFAULT));
+        }
+
+        private SslHandler createAnyHostClient() {
             SslHandler anyHostClient = client.newHandler(ByteBufAllocator.DEFAULT);
             SSLParameters parameters = anyHostClient.engine().getSSLParameters();
             parameters.setEndpointIdentificationAlgorithm(null);
             anyHostClient.engine().setSSLParameters(parameters);
-            TlsSelfTest.runHandshake(anyHostClient, server.newHandler(ByteBufAllocator.DEFAULT));
+            return anyHostClient;
         }
     }
 
     private final ReloadingValue<Contexts> contexts;
+
+    /** The host that peers dial, or null in a process that none dials. */
+    private volatile @Nullable String requiredHost;
 
     private NodeTls(Configuration configuration) {
         List<ConfigKey<Path>> keys =
@@ -137,10 +147,11 @@ public final class NodeTls {
         }
     }
 
-    /** Throws {@link ConfigurationException} unless peers that dial {@code host} would accept this process's certificate. */
+    /** Throws {@link ConfigurationException} unless peers that dial {@code host} would accept this process's certificate. Later files must pass the same check. */
     public void requireCertificateForHost(String host) {
+        requiredHost = host;
         try {
-            TlsSelfTest.runHandshake(createClientHandler(host, Runnable::run), createServerHandler());
+            contexts.get().runTestHandshake(host);
         } catch (IOException e) {
             throw new ConfigurationException(
                     SecuritySettings.CERTIFICATE_FILE.name() + " is not valid for the host '" + host + "': "
@@ -167,10 +178,10 @@ public final class NodeTls {
         return text.toString().replaceAll("\\p{Cntrl}", "?");
     }
 
-    private static Contexts createContexts(PemFiles files) throws IOException {
+    private Contexts createContexts(PemFiles files) throws IOException {
         Contexts created = new Contexts(
                 files, files.configureClient().build(), files.configureServer().build(), files.readExpiry());
-        created.runTestHandshake();
+        created.runTestHandshake(requiredHost);
         return created;
     }
 

@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.config.ReloadingValue;
 import org.keelfs.core.config.SecuritySettings;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
@@ -141,7 +143,7 @@ class TlsNetworkTest {
         assertThatThrownBy(() -> NodeTls.load(mismatched))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("second/node-key.pem");
-        LocalCertificates.writeFiles(certificates.resolve("expired"), "-3d", 1);
+        LocalCertificates.writeFiles(certificates.resolve("expired"), "-3d", 1, "localhost");
         assertThatThrownBy(() -> NodeTls.load(createConfiguration("client", "expired", "expired")))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("NotAfter");
@@ -162,6 +164,23 @@ class TlsNetworkTest {
         assertThat(takeEvent()).startsWith("closed");
         connection.send(StringValue.of("still open"));
         assertThat(takeEvent()).isEqualTo("still open");
+    }
+
+    @Test
+    void keepsItsCertificateWhenItIsReplacedByOneForAnotherHost() throws Exception {
+        NodeTls tls = NodeTls.load(createConfiguration("node", "first", "first"));
+        tls.requireCertificateForHost("localhost");
+        Instant expiry = tls.getExpiry();
+        LocalCertificates.writeFiles(certificates.resolve("other-host"), "-1d", 5, "other.test");
+        LocalCertificates.writeFiles(certificates.resolve("renewed"), "-1d", 10, "localhost");
+
+        createConfiguration("node", "other-host", "other-host");
+        await().during(ReloadingValue.POLL_INTERVAL.multipliedBy(3))
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> tls.getExpiry().equals(expiry));
+
+        createConfiguration("node", "renewed", "renewed");
+        await().atMost(Duration.ofMinutes(1)).until(() -> !tls.getExpiry().equals(expiry));
     }
 
     /** Writes or replaces the files of {@code nodeName}, and returns its configuration. */

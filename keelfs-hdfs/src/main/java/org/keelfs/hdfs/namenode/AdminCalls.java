@@ -206,14 +206,13 @@ final class AdminCalls {
                                 .build()));
     }
 
-    /** Runs {@code action} if the caller is a superuser, and fails the call if not. */
+    /** Runs {@code action} if the caller is a superuser, and fails the call if not. The file audit log records both. */
     private void runIfSuperuser(RpcCall call, String command, Runnable action) {
         resolveUser(call, call.getUser(), user -> {
+            clientService.recordCall(CallRouter.createContext(call, 0), command, user.superuser());
             if (user.superuser()) {
                 action.run();
             } else {
-                clientService.recordDenial(
-                        new CallContext(call.getUser(), 0, 0, -1, -1, call.getClientHost()), command);
                 call.fail(
                         ExceptionClassNames.getClassName(ErrorKind.ACCESS_DENIED),
                         "Access denied for user " + call.getUser() + ": the call needs a superuser");
@@ -230,7 +229,9 @@ final class AdminCalls {
     }
 
     private static Operator createOperator(RpcCall call) {
-        return new Operator(call.getUser(), "Hadoop RPC from " + call.getClientHost());
+        String proxy = call.getCredential().getProxyUser();
+        return new Operator(
+                call.getUser(), "Hadoop RPC from " + call.getClientHost() + (proxy.isEmpty() ? "" : " via " + proxy));
     }
 
     private void queryLocal(RpcCall call, Function<ServerStatus, MessageLite> encoder) {

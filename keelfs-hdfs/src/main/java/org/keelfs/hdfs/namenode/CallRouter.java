@@ -23,6 +23,7 @@ import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
 
 /** Adds methods to an RPC protocol that decode a call into a {@link ClientRequest} and encode its result. */
 record CallRouter(RpcProtocol protocol, ClientService service) {
@@ -45,6 +46,9 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
             try {
                 decoded = decoder.decodeRequest(request);
             } catch (ClientException e) {
+                if (e.getKind() == ErrorKind.ACCESS_DENIED || e.getKind() == ErrorKind.INVALID_TOKEN) {
+                    service.recordCall(createContext(call, 0), name, /* allowed= */ false);
+                }
                 call.fail(e);
                 return;
             }

@@ -30,31 +30,36 @@ public final class CallerChecks implements RpcProtocol.Guard {
     public void checkCall(RpcCall call, boolean reachesNamespace, Runnable handler) {
         Credential credential = call.getCredential();
         switch (credential.getMethod()) {
-            case KERBEROS -> {
-                if (credential.getProxyUser().isEmpty()) {
-                    handler.run();
-                } else {
-                    checkProxy(call, credential.getProxyUser(), handler);
-                }
-            }
-            case TOKEN -> {
-                // A standby cannot check a token, so the question for a server's role needs only the handshake.
-                if (reachesNamespace || RpcCall.isServerStatusQuery(call.getMethodName())) {
-                    handler.run();
-                } else {
-                    service.submit(
-                            CallRouter.createContext(call, 0),
-                            new ClientRequest.CheckCredential(),
-                            new CallbackReply<>(_ -> call.resume(handler), call::fail));
-                }
-            }
+            case KERBEROS -> checkProxy(call, credential.getProxyUser(), handler);
+            case TOKEN ->
+                checkProxy(call, credential.getProxyUser(), () -> checkToken(call, reachesNamespace, handler));
             case SIMPLE, UNRECOGNIZED ->
                 call.fail(new ClientException(ErrorKind.ACCESS_DENIED, "The connection is not authenticated"));
         }
     }
 
+    private void checkToken(RpcCall call, boolean reachesNamespace, Runnable handler) {
+        // A standby cannot check a token, so the question for a server's role needs only the handshake.
+        if (reachesNamespace || RpcCall.isServerStatusQuery(call.getMethodName())) {
+            handler.run();
+        } else {
+            service.submit(
+                    CallRouter.createContext(call, 0),
+                    new ClientRequest.CheckCredential(),
+                    new CallbackReply<>(_ -> call.resume(handler), call::fail));
+        }
+    }
+
+    /** {@code proxy} is empty if the caller acts for itself. */
     private void checkProxy(RpcCall call, String proxy, Runnable handler) {
-        String hostRefusal = proxies.findHostRefusal(proxy, call.getClientHost());
+        if (proxy.isEmpty()) {
+            handler.run();
+            return;
+        }
+        // A proxy user hands its tokens to jobs on other machines.
+        String hostRefusal = call.getCredential().getMethod() == Credential.Method.TOKEN
+                ? null
+                : proxies.findHostRefusal(proxy, call.getClientHost());
         if (hostRefusal != null) {
             denyProxy(call, proxy, hostRefusal);
             return;
@@ -84,7 +89,7 @@ public final class CallerChecks implements RpcProtocol.Guard {
     }
 
     private void denyProxy(RpcCall call, String proxy, String reason) {
-        service.recordDenial(CallRouter.createContext(call, 0), "impersonate");
+        service.recordCall(CallRouter.createContext(call, 0), "impersonate", /* allowed= */ false);
         call.fail(new ClientException(
                 ErrorKind.ACCESS_DENIED,
                 "User: " + proxy + " is not allowed to impersonate " + call.getUser() + ": " + reason));

@@ -27,7 +27,7 @@ record RetiredKeyMarker(ClientService delegate, ClusterSecret secret) implements
     }
 
     @Override
-    public void recordDenial(CallContext context, String command) {
-        delegate.recordDenial(context, command);
+    public void recordCall(CallContext context, String command, boolean allowed) {
+        delegate.recordCall(context, command, allowed);
     }
 }

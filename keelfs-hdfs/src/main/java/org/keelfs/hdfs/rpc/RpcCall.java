@@ -158,6 +158,7 @@ public final class RpcCall {
     public static boolean isQuery(String methodName) {
         return switch (methodName) {
             case "renewLease", "isFileClosed", "checkAccess", "msync" -> true;
+            case "getDelegationToken" -> false;
             default -> methodName.startsWith("get") || methodName.startsWith("list");
         };
     }

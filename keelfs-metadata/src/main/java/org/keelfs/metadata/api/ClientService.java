@@ -8,6 +8,6 @@ public interface ClientService {
      */
     <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply);
 
-    /** Records in the file audit log, if there is one, that a front end has denied {@code command} by itself. */
-    default void recordDenial(CallContext context, String command) {}
+    /** Records in the file audit log, if there is one, that a front end has allowed or denied {@code command} by itself. */
+    default void recordCall(CallContext context, String command, boolean allowed) {}
 }

@@ -218,17 +218,22 @@ final class CallGenerator {
             case 2 ->
                 createCall(fs -> Descriptions.describeSummary(fs.getContentSummary(path)), "getContentSummary", path);
             case 3 -> createCall(returnNothing(fs -> fs.access(path, action)), "access", path, action);
-            case 4 -> createCall(fs -> fs.getFileChecksum(path), "getFileChecksum", path);
+            case 4 ->
+                createCall(fs -> fs.getFileChecksum(path), "getFileChecksum", path)
+                        .requireSearchAccess(path);
             case 5 -> createCall(fs -> fs.isFileClosed(path), "isFileClosed", path);
             case 6 -> createCall(fs -> fs.recoverLease(path), "recoverLease", path);
             case 7 ->
                 createCall(
-                        fs -> Descriptions.describeBlocks(fs, path, offset, length),
-                        "getFileBlockLocations",
-                        path,
-                        offset,
-                        length);
-            default -> createCall(fs -> Descriptions.describeContents(fs, path), "open", path);
+                                fs -> Descriptions.describeBlocks(fs, path, offset, length),
+                                "getFileBlockLocations",
+                                path,
+                                offset,
+                                length)
+                        .requireSearchAccess(path);
+            default ->
+                createCall(fs -> Descriptions.describeContents(fs, path), "open", path)
+                        .requireSearchAccess(path);
         };
     }
 

@@ -1,11 +1,16 @@
 package org.keelfs.test.differential;
 
 import java.io.IOException;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.ipc.RemoteException;
 
-/** A call that is sent to both systems by {@code user}. */
-record FileSystemCall(String user, String description, Query query) {
+/** A call that is sent to both systems by {@code user}. HDFS gets {@code referenceQuery}, whose outcome KeelFS must have for {@code query}. */
+record FileSystemCall(String user, String description, Query query, Query referenceQuery) {
+    FileSystemCall(String user, String description, Query query) {
+        this(user, description, query, query);
+    }
+
     interface Query {
         /** Returns a value whose {@code toString} must be equal on both systems. */
         Object invoke(DistributedFileSystem fileSystem) throws IOException;
@@ -20,6 +25,18 @@ record FileSystemCall(String user, String description, Query query) {
             command.invoke(fileSystem);
             return "ok";
         };
+    }
+
+    /** Returns a call that KeelFS must deny if HDFS denies the status of {@code path}. HDFS's open checks search access last. */
+    FileSystemCall requireSearchAccess(Path path) {
+        return new FileSystemCall(user, description, query, fileSystem -> {
+            var _ = fileSystem.exists(path);
+            return query.invoke(fileSystem);
+        });
+    }
+
+    String describeReferenceOutcome(DistributedFileSystem hdfs) {
+        return new FileSystemCall(user, description, referenceQuery).describeOutcome(hdfs);
     }
 
     /** Returns the result as text, or the class of the exception. */

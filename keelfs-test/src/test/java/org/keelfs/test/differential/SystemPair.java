@@ -65,7 +65,7 @@ final class SystemPair implements Closeable {
 
     /** Returns the difference in the outcome of {@code call}, if any. */
     Optional<String> compareOutcome(FileSystemCall call) {
-        String expected = call.describeOutcome(hdfsClients.get(call.user()));
+        String expected = call.describeReferenceOutcome(hdfsClients.get(call.user()));
         String actual = call.describeOutcome(keelfsClients.get(call.user()));
         return expected.equals(actual)
                 ? Optional.empty()

@@ -67,14 +67,18 @@ class SharedClusterIT {
     }
 
     @Test
-    void expungeKeepsACheckpointThatHasNotExpired() throws IOException {
-        assertThat(survivesExpunge(cluster.createClientConfiguration())).isTrue();
+    void removalFromAnotherFileSystemUsesNoTrash() throws IOException {
+        var configuration = cluster.createClientConfiguration();
+        var file = new org.apache.hadoop.fs.Path(
+                Files.createFile(directory.resolve("local-file")).toUri());
+
+        assertThat(new Trash(file.getFileSystem(configuration), configuration).isEnabled())
+                .isFalse();
     }
 
     @Test
     void expungeKeepsACheckpointWithHadoopsDefaultInterval() throws IOException {
         var configuration = cluster.createClientConfiguration();
-        configuration.unset("fs.trash.interval");
 
         try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
             var file = new org.apache.hadoop.fs.Path("/expunged");
@@ -131,18 +135,5 @@ class SharedClusterIT {
             return true;
         };
         return UserGroupInformation.createRemoteUser(user).doAs(action);
-    }
-
-    private static boolean survivesExpunge(org.apache.hadoop.conf.Configuration configuration) throws IOException {
-        try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
-            var checkpoint = new org.apache.hadoop.fs.Path(fileSystem.getHomeDirectory(), ".Trash/250101000000");
-            fileSystem.mkdirs(checkpoint);
-            new Trash(fileSystem, configuration).expunge();
-            if (fileSystem.exists(checkpoint)) {
-                return true;
-            }
-            // The server's first pass over the trash can have given the checkpoint its protected name meanwhile.
-            return fileSystem.delete(checkpoint.suffix("9".repeat(19)), true) && survivesExpunge(configuration);
-        }
     }
 }

@@ -103,6 +103,23 @@ class ReloadIT {
     }
 
     @Test
+    void reachesADecommissionedNode() throws IOException {
+        assertThat(run(cluster, "admin", "decommission", "start", "storage-3").exitCode())
+                .isZero();
+        try {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() ->
+                            assertThat(run(cluster, "admin", "nodes").output()).contains("DECOMMISSIONED"));
+
+            assertThat(applyTemporarily(Map.of("storage.scrub-bandwidth", "31MB"), ReloadIT::reload))
+                    .containsPattern("storage-3.*: applied storage.scrub-bandwidth");
+        } finally {
+            run(cluster, "admin", "decommission", "cancel", "storage-3");
+            reload();
+        }
+    }
+
+    @Test
     void requestWithoutTheSecretIsRefused() throws IOException {
         NodeAddress node = NodeSettings.getAddress(cluster.getConfiguration(), "journal-0");
         HttpURLConnection connection =

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.security.PrivilegedExceptionAction;
 import java.security.cert.CertificateFactory;
@@ -35,6 +36,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
 import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HAUtilClient;
 import org.apache.hadoop.hdfs.NameNodeProxiesClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
@@ -64,6 +66,7 @@ import org.keelfs.test.clients.Rclone;
 
 /** Unmodified clients of a secure cluster with a real KDC, a gateway and a local router. */
 class KerberosIT {
+    private static final String PROXY_GROUPS = "hive:lab, yarn:*";
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private interface Round {
@@ -94,7 +97,7 @@ class KerberosIT {
                                         "RULE:[2:$1-$2](etl-.*)s/.*/alice/ RULE:[2:$1](gateway) RULE:[1:$1](admin|alice|hive|yarn)",
                                 "security.group-memberships", "alice:lab",
                                 "security.proxy-hosts", "gateway:127.0.0.1, hive:*, yarn:10.0.0.0/8",
-                                "security.proxy-groups", "hive:lab, yarn:*",
+                                "security.proxy-groups", PROXY_GROUPS,
                                 "security.proxy-users", "gateway:*")));
         cluster.getKdc().addPrincipals("others", "hive", "yarn", "etl/node1", "stranger");
         admin = cluster.createFileSystem();
@@ -260,6 +263,45 @@ class KerberosIT {
                 "cmd=create\tsrc=/proxied",
                 "perm=alice:supergroup:rw-r--r--");
         awaitAuditLine("allowed=false\tugi=bob (auth:PROXY) via hive@", "cmd=impersonate");
+    }
+
+    @Test
+    void auditsTheProxyOfASuperuserCall() throws Exception {
+        var proxied =
+                (DistributedFileSystem) openAs(UserGroupInformation.createProxyUser("alice", logIn("others", "hive")));
+
+        assertThatThrownBy(proxied::saveNamespace).hasMessageContaining("needs a superuser");
+        ((DistributedFileSystem) admin).getDataNodeStats();
+
+        awaitAuditLine("allowed=false\tugi=alice (auth:PROXY) via hive@", "cmd=saveNamespace");
+        awaitAuditLine("allowed=true\tugi=admin", "(auth:KERBEROS)", "cmd=datanodeReport");
+    }
+
+    @Test
+    void refusesTheTokenOfAProxyUserThatMayNoLongerActForItsOwner() throws Exception {
+        Token<?> token = openAs(UserGroupInformation.createProxyUser("alice", logIn("others", "hive")))
+                .getDelegationToken("hive");
+        assertThat(openAs(holdToken(token)).exists(new Path("/"))).isTrue();
+
+        try {
+            restartServersWithProxyGroups("yarn:*");
+            assertThatThrownBy(() -> openAs(holdToken(token)).exists(new Path("/")))
+                    .hasMessageContaining("hive is not allowed to impersonate alice");
+        } finally {
+            restartServersWithProxyGroups(PROXY_GROUPS);
+        }
+    }
+
+    @Test
+    void keepsEachNodesFilesFromOtherAccounts() throws IOException {
+        for (String name : List.of("metadata-0", "journal-0", "storage-0")) {
+            for (java.nio.file.Path nodeDirectory : List.of(
+                    cluster.getNode(name).getDirectory(), cluster.getNode(name).getDataDirectory())) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(nodeDirectory)))
+                        .as(nodeDirectory.toString())
+                        .isEqualTo("rwx------");
+            }
+        }
     }
 
     @Test
@@ -512,6 +554,12 @@ class KerberosIT {
                 loop.get();
             }
         }
+    }
+
+    private static void restartServersWithProxyGroups(String groups) throws IOException {
+        cluster.updateSettings(Map.of("security.proxy-groups", groups));
+        cluster.restart(cluster.getNodeNames(NodeKind.METADATA_SERVER).toArray(String[]::new));
+        cluster.waitUntilWritable();
     }
 
     private static void awaitAuditLine(String... expectedParts) {
