@@ -177,7 +177,7 @@ final class OpenBlockSealer {
                 return;
             }
             if (result.getOutcome() == Outcome.OUTCOME_DONE) {
-                candidates.add(restored.createCandidate(entry.getKey(), result.getReplica(), result.getFinalized()));
+                candidates.add(restored.createCandidate(entry.getKey(), result));
             }
         }
         SealRule.Decision decision = rule.decideVersion(candidates, findUnseenReason(blockId, candidates));

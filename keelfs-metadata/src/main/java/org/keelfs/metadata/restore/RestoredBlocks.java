@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Replica;
@@ -32,16 +34,19 @@ record RestoredBlocks(ClusterView cluster, EditLog editLog) {
                         blocks.getStamp(blockId),
                         lease.getSavedBlockLength(),
                         blocks.getLength(blockId),
-                        blocks.getMembers(blockId).length);
+                        blocks.getMembers(blockId).length,
+                        blocks.getFeatureVersion().isAtLeast(FeatureVersion.V5));
     }
 
-    SealRule.Candidate createCandidate(int nodeIndex, ReplicaVersion version, boolean finalized) {
+    SealRule.Candidate createCandidate(int nodeIndex, OrderResult sealResult) {
+        ReplicaVersion version = sealResult.getReplica();
         return new SealRule.Candidate(
                 nodeIndex,
                 version.getGenerationStamp(),
                 version.getLength(),
-                finalized,
-                Ints.contains(cluster.blocks().getMembers(version.getBlockId()), nodeIndex));
+                sealResult.getFinalized(),
+                Ints.contains(cluster.blocks().getMembers(version.getBlockId()), nodeIndex),
+                sealResult.getPossiblyPrefix());
     }
 
     /** Before feature version 4, an incarnation that this history has skipped can have appended other bytes to a block. */
@@ -51,6 +56,11 @@ record RestoredBlocks(ClusterView cluster, EditLog editLog) {
 
     boolean isUsable(Replica replica) {
         return replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT && isOfThisHistory(replica.stamp());
+    }
+
+    /** Returns whether the safe mode that follows an override lasts. */
+    boolean isRestoring() {
+        return cluster.safeMode().getStatus().restoring();
     }
 
     List<ClassifiedReplica> getReplicas(long blockId) {

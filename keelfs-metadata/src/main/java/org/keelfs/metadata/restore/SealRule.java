@@ -17,10 +17,18 @@ import org.jspecify.annotations.Nullable;
  * @param savedLength the length before the last writer's pipeline was set up
  * @param recordedLength the length that the writer had recorded, at least {@code savedLength}
  * @param memberCount the size of the pipeline in the backup
+ * @param prefixesAreMarked whether every node that has copied the block since the backup has marked its prefix copies
  */
-record SealRule(long committedStamp, long savedLength, long recordedLength, int memberCount) {
-    /** An intact replica. {@code member} is set if its node was in the pipeline. */
-    record Candidate(int nodeIndex, long stamp, long length, boolean finalized, boolean member) {}
+record SealRule(
+        long committedStamp, long savedLength, long recordedLength, int memberCount, boolean prefixesAreMarked) {
+    /**
+     * An intact replica.
+     *
+     * @param member whether its node was in the pipeline
+     * @param possiblyPrefix whether it can be a copy of the block after a truncate or another restore, which proves only its own bytes
+     */
+    record Candidate(
+            int nodeIndex, long stamp, long length, boolean finalized, boolean member, boolean possiblyPrefix) {}
 
     /**
      * The version to seal, which is only safe if {@code lossRisk} is null.
@@ -33,24 +41,23 @@ record SealRule(long committedStamp, long savedLength, long recordedLength, int 
             List<Integer> holders,
             @Nullable String lossRisk) {}
 
-    /** Orders replicas from the worst to the best. A repair copy of a block that was truncated after the backup can be short. */
-    Comparator<Candidate> getRanking() {
-        return Comparator.<Candidate, Boolean>comparing(candidate -> candidate.stamp() >= committedStamp)
-                .thenComparingLong(candidate -> Math.min(candidate.length(), recordedLength))
-                .thenComparingLong(Candidate::stamp)
-                .thenComparingLong(Candidate::length);
-    }
-
     /** {@code unseenReason} is why a replica that is not among {@code candidates} may exist, or null if none can. */
     Decision decideVersion(List<Candidate> candidates, @Nullable String unseenReason) {
         // A block that was never appended to has had one writer, so a replica with an older stamp is a prefix of it
         // too.
-        Candidate best = candidates.stream()
+        List<Candidate> usable = candidates.stream()
                 .filter(candidate -> candidate.length() >= Math.max(1, savedLength))
                 .filter(candidate -> candidate.stamp() >= committedStamp || savedLength == 0)
-                .max(getRanking())
+                .toList();
+        Candidate bestWhole = usable.stream()
+                .filter(candidate -> !candidate.possiblyPrefix())
+                .max(getRanking(recordedLength))
                 .orElse(null);
-        String lossRisk = findLossRisk(best, candidates, unseenReason);
+        Candidate best = usable.stream()
+                .filter(candidate -> candidate.possiblyPrefix() || candidate.equals(bestWhole))
+                .max(getRanking(Long.MAX_VALUE))
+                .orElse(null);
+        String lossRisk = findLossRisk(best, bestWhole, candidates, unseenReason);
         if (best == null) {
             return new Decision(committedStamp, savedLength, List.of(), lossRisk);
         }
@@ -61,8 +68,19 @@ record SealRule(long committedStamp, long savedLength, long recordedLength, int 
         return new Decision(best.stamp(), best.length(), holders, lossRisk);
     }
 
+    /** Orders replicas from the worst to the best: by their bytes up to {@code neededLength}, and then by stamp. */
+    private Comparator<Candidate> getRanking(long neededLength) {
+        return Comparator.<Candidate, Boolean>comparing(candidate -> candidate.stamp() >= committedStamp)
+                .thenComparingLong(candidate -> Math.min(candidate.length(), neededLength))
+                .thenComparingLong(Candidate::stamp)
+                .thenComparingLong(Candidate::length);
+    }
+
     private @Nullable String findLossRisk(
-            @Nullable Candidate best, List<Candidate> candidates, @Nullable String unseenReason) {
+            @Nullable Candidate best,
+            @Nullable Candidate bestWhole,
+            List<Candidate> candidates,
+            @Nullable String unseenReason) {
         long length = best == null ? 0 : best.length();
         if (length < recordedLength) {
             return "the backup records " + recordedLength + " bytes, but the longest usable replica has " + length;
@@ -71,17 +89,25 @@ record SealRule(long committedStamp, long savedLength, long recordedLength, int 
             return "no replica has the backup's generation stamp " + committedStamp + " or a later one";
         }
         // Only a replica with every acknowledged byte gets a new stamp, or is finalized by its writer.
-        boolean isComplete =
-                best != null && (best.stamp() > committedStamp || (best.finalized() && length > savedLength));
+        boolean isComplete = bestWhole != null
+                && (prefixesAreMarked || unseenReason == null)
+                && (bestWhole.stamp() > committedStamp
+                        || (bestWhole.stamp() == committedStamp
+                                && bestWhole.finalized()
+                                && bestWhole.length() > savedLength));
         // Every member had those bytes, and a second one reveals an old disk.
         long intactMemberCount = candidates.stream()
-                .filter(candidate -> candidate.member() && candidate.stamp() >= committedStamp)
+                .filter(candidate ->
+                        candidate.member() && !candidate.possiblyPrefix() && candidate.stamp() >= committedStamp)
                 .count();
         if (isComplete || intactMemberCount >= Math.min(unseenReason == null ? 1 : 2, memberCount)) {
             return null;
         }
         // A block whose writer never reached a node looks like one whose replicas have expired.
+        String reason = best != null && best.possiblyPrefix()
+                ? "its longest replica is a copy that a truncate or a restore may have shortened"
+                : "no pipeline member has a replica, in its trash either";
         return "it was open at the backup, " + length + " of its bytes are known, and "
-                + requireNonNullElse(unseenReason, "no pipeline member has a replica, in its trash either");
+                + requireNonNullElse(unseenReason, reason);
     }
 }

@@ -22,6 +22,9 @@ final class TrashRestorer implements AutoCloseable {
 
     private long accountingChangeNanos;
 
+    /** Whether the restore ran in this epoch, so that the nodes which missed it are known. */
+    private boolean hasSeenRestore;
+
     TrashRestorer(RestoredBlocks restored, OrderSender orders) {
         this.restored = restored;
         this.orders = orders;
@@ -40,7 +43,13 @@ final class TrashRestorer implements AutoCloseable {
         while (surveys.size() < cluster.roster().getNodeCount()) {
             surveys.add(new TrashSurvey(restored, orders, selector, surveys.size()));
         }
-        surveys.forEach(TrashSurvey::startIfDue);
+        boolean restoring = restored.isRestoring();
+        hasSeenRestore |= restoring;
+        // Afterwards, a block without a replica may have one on an unreported node (I8).
+        boolean startsAll = restoring || cluster.accounting().getPossibleHolderCount() == 0;
+        surveys.stream()
+                .filter(survey -> startsAll || (hasSeenRestore && !survey.hasListedTrash()))
+                .forEach(TrashSurvey::startIfDue);
         return surveys.stream().noneMatch(TrashSurvey::isRunning);
     }
 

@@ -20,6 +20,9 @@ import org.keelfs.metadata.block.Verdict;
 
 /** Selects the trash entries that the blocks of a restored backup lack. It does no I/O. Apply thread only. */
 final class TrashSelector {
+    private static final Comparator<ReplicaVersion> LENGTH_ORDER =
+            Comparator.comparingLong(ReplicaVersion::getLength).thenComparingLong(ReplicaVersion::getGenerationStamp);
+
     private final RestoredBlocks restored;
     private final BlockTable blocks;
 
@@ -41,7 +44,7 @@ final class TrashSelector {
                 .forEach((blockId, blockEntries) -> {
                     ClassifiedReplica existing = restored.findReplica(blockId, nodeIndex);
                     ReplicaVersion selected = blocks.isOpen(blockId)
-                            ? selectForOpenBlock(nodeIndex, blockEntries, existing)
+                            ? selectForOpenBlock(blockEntries, existing)
                             : selectForClosedBlock(blockEntries, existing);
                     if (selected != null) {
                         restoringNodesByBlockId.put(blockId, nodeIndex);
@@ -62,7 +65,10 @@ final class TrashSelector {
         items.forEach(item -> restoringNodesByBlockId.remove(item.getReplica().getBlockId(), nodeIndex));
     }
 
-    /** A replica that another backup may need gives way only to the block's first current one. */
+    /**
+     * A replica that another backup may need gives way only to the block's first current one. Once the restore has finished, further
+     * replicas are left to repair.
+     */
     private @Nullable ReplicaVersion selectForClosedBlock(
             List<ReplicaVersion> entries, @Nullable ClassifiedReplica existing) {
         long blockId = entries.getFirst().getBlockId();
@@ -72,7 +78,10 @@ final class TrashSelector {
         }
         Verdict verdict = existing == null ? null : existing.verdict();
         if (verdict == Verdict.CURRENT
-                || holders.size() >= (verdict == Verdict.UNKNOWN ? 1 : blocks.getReplication(blockId))) {
+                || holders.size()
+                        >= (verdict == Verdict.UNKNOWN || !restored.isRestoring()
+                                ? 1
+                                : blocks.getReplication(blockId))) {
             return null;
         }
         return entries.stream()
@@ -83,27 +92,36 @@ final class TrashSelector {
                 .orElse(null);
     }
 
-    /** The block's length is unknown, so each node gets its best replica. Only the node knows the length of an unfinalized one. */
+    /**
+     * The block's length is unknown, so each node gets its longest replica: a later stamp can belong to the copy of a truncated block.
+     * Only the node knows the length of an unfinalized replica, which is no such copy.
+     */
     private @Nullable ReplicaVersion selectForOpenBlock(
-            int nodeIndex, List<ReplicaVersion> entries, @Nullable ClassifiedReplica existing) {
+            List<ReplicaVersion> entries, @Nullable ClassifiedReplica existing) {
         SealRule rule = restored.findSealRule(entries.getFirst().getBlockId());
         if (rule == null) {
             return null;
         }
-        Comparator<ReplicaVersion> ranking =
-                Comparator.comparing(entry -> restored.createCandidate(nodeIndex, entry, false), rule.getRanking());
-        ReplicaVersion best = entries.stream().max(ranking).orElseThrow();
-        if (best.getGenerationStamp() < rule.committedStamp()) {
-            return null;
-        }
-        if (existing == null || !restored.isUsable(existing.replica())) {
+        ReplicaVersion best = entries.stream()
+                .filter(entry -> entry.getGenerationStamp() >= rule.committedStamp())
+                .max(LENGTH_ORDER)
+                .orElse(null);
+        if (best == null
+                || existing == null
+                || !restored.isUsable(existing.replica())
+                || existing.replica().stamp() < rule.committedStamp()) {
             return best;
         }
         Replica replica = existing.replica();
-        long length = replica.isFinalized() || replica.stamp() == best.getGenerationStamp()
-                ? replica.length()
-                : Math.max(replica.length(), rule.recordedLength());
-        return ranking.compare(best, OrderProtocol.createVersion(replica.blockId(), replica.stamp(), length)) > 0
+        if (!replica.isFinalized() && replica.stamp() != best.getGenerationStamp()) {
+            return best.getGenerationStamp() > replica.stamp()
+                            && best.getLength() >= Math.max(replica.length(), rule.recordedLength())
+                    ? best
+                    : null;
+        }
+        return LENGTH_ORDER.compare(
+                                best, OrderProtocol.createVersion(replica.blockId(), replica.stamp(), replica.length()))
+                        > 0
                 ? best
                 : null;
     }

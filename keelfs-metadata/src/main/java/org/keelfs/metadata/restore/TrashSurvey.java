@@ -69,6 +69,12 @@ final class TrashSurvey {
                                 volume -> volume.isLost() || (wholeTrashListed && surveyedVolumes.get(volume.index())));
     }
 
+    /** Returns whether the latest run has listed the whole trash, in the current incarnation. */
+    boolean hasListedTrash() {
+        return wholeTrashListed
+                && incarnation == cluster.blocks().getStampCounter().getIncarnation();
+    }
+
     boolean hasFailed(long blockId) {
         return failedBlockIds.contains(blockId);
     }

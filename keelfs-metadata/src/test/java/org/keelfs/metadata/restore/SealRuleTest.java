@@ -10,8 +10,8 @@ import org.keelfs.metadata.restore.SealRule.Decision;
 class SealRuleTest {
     private static final String LOST_VOLUME = "a volume is lost";
 
-    private final SealRule newBlock = new SealRule(10, 0, 100, 3);
-    private final SealRule appendedBlock = new SealRule(10, 500, 500, 3);
+    private final SealRule newBlock = new SealRule(10, 0, 100, 3, /* prefixesAreMarked= */ true);
+    private final SealRule appendedBlock = new SealRule(10, 500, 500, 3, /* prefixesAreMarked= */ true);
 
     @Test
     void takesTheLongestReplicaOfTheHighestStamp() {
@@ -77,7 +77,7 @@ class SealRuleTest {
 
     @Test
     void dropsAnUnwrittenBlockOnlyIfAMemberShowsThatItIsEmpty() {
-        SealRule rule = new SealRule(10, 0, 0, 3);
+        SealRule rule = new SealRule(10, 0, 0, 3, /* prefixesAreMarked= */ true);
         List<Candidate> candidates = List.of(createMember(0, 10, 0));
 
         assertThat(rule.decideVersion(candidates, null)).isEqualTo(new Decision(10, 0, List.of(), null));
@@ -94,11 +94,44 @@ class SealRuleTest {
         assertThat(decision.lossRisk()).contains("no pipeline member");
     }
 
+    @Test
+    void trustsNoPrefixCopyWhateverItsStampAndNode() {
+        List<Candidate> candidates = List.of(createPrefixOnMember(0, 12, 700), createPrefixOnMember(1, 10, 700));
+
+        assertThat(newBlock.decideVersion(candidates, null).lossRisk()).contains("700", "may have shortened");
+    }
+
+    @Test
+    void takesAPrefixCopyOnlyIfItHasEveryByteOfTheBestOtherReplica() {
+        Candidate whole = createOther(3, 10, 900);
+
+        assertThat(newBlock.decideVersion(List.of(whole, createPrefixOnMember(0, 12, 700)), LOST_VOLUME))
+                .isEqualTo(new Decision(10, 900, List.of(3), null));
+        assertThat(newBlock.decideVersion(List.of(whole, createPrefixOnMember(0, 12, 950)), LOST_VOLUME))
+                .isEqualTo(new Decision(12, 950, List.of(0), null));
+    }
+
+    @Test
+    void trustsNoUnmarkedCopyOfAnEarlierReleaseBesideALostVolume() {
+        SealRule rule = new SealRule(10, 0, 100, 3, /* prefixesAreMarked= */ false);
+        List<Candidate> candidates = List.of(createOther(3, 10, 700));
+
+        assertThat(rule.decideVersion(candidates, LOST_VOLUME).lossRisk()).contains(LOST_VOLUME);
+        assertThat(rule.decideVersion(candidates, null).lossRisk()).isNull();
+    }
+
     private static Candidate createMember(int nodeIndex, long stamp, long length) {
-        return new Candidate(nodeIndex, stamp, length, /* finalized= */ false, /* member= */ true);
+        return new Candidate(
+                nodeIndex, stamp, length, /* finalized= */ false, /* member= */ true, /* possiblyPrefix= */ false);
     }
 
     private static Candidate createOther(int nodeIndex, long stamp, long length) {
-        return new Candidate(nodeIndex, stamp, length, /* finalized= */ true, /* member= */ false);
+        return new Candidate(
+                nodeIndex, stamp, length, /* finalized= */ true, /* member= */ false, /* possiblyPrefix= */ false);
+    }
+
+    private static Candidate createPrefixOnMember(int nodeIndex, long stamp, long length) {
+        return new Candidate(
+                nodeIndex, stamp, length, /* finalized= */ true, /* member= */ true, /* possiblyPrefix= */ true);
     }
 }

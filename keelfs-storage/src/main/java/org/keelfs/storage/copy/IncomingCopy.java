@@ -182,6 +182,7 @@ final class IncomingCopy {
                 writer.sync();
             } else {
                 if (version.getSealed()) {
+                    writer.markAsPrefix();
                     deleteNewerCorruptReplica();
                 }
                 finalizing = true;

@@ -224,10 +224,13 @@ public final class OrderExecutor {
 
     private OrderResult sealReplica(long blockId) throws IOException {
         Replica replica = store.sealReplica(blockId);
-        return DONE.toBuilder()
-                .setReplica(OrderProtocol.createVersion(blockId, replica.generationStamp(), replica.length()))
-                .setFinalized(replica.state() == ReplicaState.FINALIZED)
-                .build();
+        try (ReplicaReader reader = store.openReader(blockId, replica.generationStamp())) {
+            return DONE.toBuilder()
+                    .setReplica(OrderProtocol.createVersion(blockId, replica.generationStamp(), replica.length()))
+                    .setFinalized(replica.state() == ReplicaState.FINALIZED)
+                    .setPossiblyPrefix(reader.mayBePrefix())
+                    .build();
+        }
     }
 
     private OrderResult queryLength(QueryLengthOrder order) throws IOException {

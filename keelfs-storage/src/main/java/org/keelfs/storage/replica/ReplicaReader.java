@@ -16,6 +16,11 @@ public interface ReplicaReader extends Closeable {
 
     ChecksumFormat getChecksumFormat();
 
+    /** Returns whether the replica is a copy of a sealed block or a salvaged prefix, so that its length does not prove the writer's end. */
+    default boolean mayBePrefix() {
+        return false;
+    }
+
     /** Appends the checksums of a range to {@code checksums}, without verifying them. */
     void readChecksums(long offset, int byteCount, ByteBuffer checksums) throws IOException;
 

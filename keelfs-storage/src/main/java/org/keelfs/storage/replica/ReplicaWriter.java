@@ -31,6 +31,12 @@ public interface ReplicaWriter extends Closeable {
      */
     void sync() throws IOException;
 
+    /**
+     * Records that a copy, which has not been synced, may end before the bytes that the block's writer has written. See {@link
+     * ReplicaReader#mayBePrefix}.
+     */
+    default void markAsPrefix() {}
+
     /** Syncs the replica, then lists it as finalized at its current length. */
     Replica finalizeReplica() throws IOException;
 

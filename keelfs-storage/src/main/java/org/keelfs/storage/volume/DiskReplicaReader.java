@@ -20,12 +20,14 @@ final class DiskReplicaReader implements ReplicaReader {
     private final Replica replica;
     private final ReplicaFile file;
     private final int tailChecksum;
+    private final boolean possiblyPrefix;
 
     private DiskReplicaReader(ReplicaCatalog catalog, Replica replica, DiskFile file, ReplicaHeader header) {
         this.catalog = catalog;
         this.replica = replica;
         this.file = new ReplicaFile(file, header.format());
         this.tailChecksum = header.tailChecksum();
+        this.possiblyPrefix = header.mayBePrefix();
     }
 
     static DiskReplicaReader open(ReplicaCatalog catalog, long blockId, long minStamp, long maxStamp)
@@ -88,6 +90,11 @@ final class DiskReplicaReader implements ReplicaReader {
     @Override
     public ChecksumFormat getChecksumFormat() {
         return file.format();
+    }
+
+    @Override
+    public boolean mayBePrefix() {
+        return possiblyPrefix;
     }
 
     @Override

@@ -84,6 +84,11 @@ final class DiskReplicaWriter implements ReplicaWriter {
     }
 
     @Override
+    public void markAsPrefix() {
+        replica.markAsPrefix();
+    }
+
+    @Override
     public Replica finalizeReplica() throws IOException {
         return runStep(() -> {
             if (listed) {

@@ -95,6 +95,11 @@ final class OpenReplica {
         return new Replica(name.blockId(), savedHeader.generationStamp(), length, state, volume.getIndex());
     }
 
+    /** Sets the prefix flag in every later header. */
+    void markAsPrefix() {
+        savedHeader = savedHeader.withPrefixFlag();
+    }
+
     /** Describes the bytes written so far. */
     ReplicaHeader getCurrentHeader() {
         return createHeader(savedHeader.generationStamp(), length, tailChecksum, false);

@@ -41,6 +41,9 @@ record ReplicaHeader(
     private static final int ENCODED_BYTES = BODY_BYTES + Integer.BYTES;
     private static final int ALGORITHM_SHIFT = 24;
 
+    /** The bit of {@code sequence} for {@link #mayBePrefix}. Earlier releases read it as part of the number, and keep it. */
+    private static final long PREFIX_FLAG = 1L << 62;
+
     static ReplicaHeader createEmpty(long blockId, long generationStamp, ChecksumFormat format) {
         return new ReplicaHeader(0, blockId, generationStamp, 0, 0, false, format);
     }
@@ -89,6 +92,16 @@ record ReplicaHeader(
             file.readFully(slots.clear().limit((int) Math.min(slots.capacity(), file.getSize())), 0);
         }
         return slots.clear();
+    }
+
+    /** See {@link org.keelfs.storage.replica.ReplicaReader#mayBePrefix}. */
+    boolean mayBePrefix() {
+        return (sequence & PREFIX_FLAG) != 0;
+    }
+
+    ReplicaHeader withPrefixFlag() {
+        return new ReplicaHeader(
+                sequence | PREFIX_FLAG, blockId, generationStamp, length, tailChecksum, finalized, format);
     }
 
     void writeSlot(DiskFile file) throws IOException {

@@ -71,6 +71,7 @@ record VerifiedPrefix(ReplicaFile file, Replica replica, int tailChecksum) imple
 
     /** Writes the prefix to {@code target}, which verifies it again. */
     void copyTo(ReplicaWriter target) throws IOException {
+        target.markAsPrefix();
         ChecksumFormat format = file.format();
         ByteBuffer data = ByteBuffer.allocate(file.getScanBytes());
         ByteBuffer checksums = ByteBuffer.allocate(format.getChecksumBytes(data.capacity()));

@@ -17,7 +17,6 @@ import org.keelfs.journal.proto.BackupManifest;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.protocol.Positions;
-import org.keelfs.metadata.editlog.EditRecords;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.restore.RestoreRecords;
 import org.keelfs.sim.SimulatedNode;
@@ -77,7 +76,7 @@ record SimulatedBackup(BackupManifest manifest, List<List<Batch>> logFiles) {
 
     private static EditRecord parseRecord(ByteString bytes) {
         try {
-            return EditRecords.parseRecord(bytes);
+            return EditRecord.parseFrom(bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

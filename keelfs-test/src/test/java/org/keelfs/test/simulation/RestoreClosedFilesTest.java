@@ -276,6 +276,26 @@ class RestoreClosedFilesTest extends RestoreFixture {
     }
 
     @Test
+    void takesNothingFromTheTrashForALateNodeAfterTheRestoreHasFinished() throws IOException {
+        long blockId = cluster.writeFile("/single", 3);
+        cluster.writeFile("/double", 3);
+        restoreBackup(createBackup());
+        cluster.call(new ClientRequest.SetReplication("/single", 1));
+        cluster.call(new ClientRequest.SetReplication("/double", 2));
+        cluster.runSeconds(10);
+        cluster.orders.clear();
+
+        cluster.findHolders(blockId).getFirst().crash();
+        cluster.restartServers();
+        cluster.runSeconds(20);
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(20);
+
+        assertThat(cluster.getOrders(Order.KindCase.RESTORE_TRASH)).isEmpty();
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
     void listsNoTrashAfterARestartOfACompleteCluster() throws IOException {
         cluster.writeFile("/file", 3);
         restoreBackup(createBackup());

@@ -16,6 +16,7 @@ import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
@@ -227,6 +228,44 @@ class RestoreOpenFilesTest extends RestoreFixture {
     }
 
     @Test
+    void closesNoFileAtTheLengthOfATruncatedCopy() throws IOException {
+        cluster = new ScriptedCluster(1, 2, Map.of());
+        OpenFile file = cluster.createFile("/open", 1, 0);
+        long blockId = file.block().blockId();
+        cluster.writeReplica(getNode(0), file.block(), 900).finalizeReplica();
+        SimulatedBackup backup = createBackup();
+        closeAndTruncate(file, 900, 300);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, getNode(0));
+        cluster.runSeconds(10);
+        getNode(0).crash();
+
+        restoreBackup(backup);
+        cluster.killAndDeclareLost(getNode(0));
+        cluster.runSeconds(15);
+
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
+        assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("300 of its bytes");
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(30);
+        assertFile("/open", blockId, 900, 1);
+    }
+
+    @Test
+    void prefersATrashedReplicaToATruncatedCopyWithALaterStamp() throws IOException {
+        OpenFile file = cluster.createFile("/open", 1, 0);
+        long blockId = file.block().blockId();
+        cluster.writeReplica(getNode(0), file.block(), 900).finalizeReplica();
+        SimulatedBackup backup = createBackup();
+        getStore(0).deleteReplica(blockId, file.block().generation());
+        cluster.writeReplica(getNode(0), new BlockVersion(blockId, 1000, 0), 300)
+                .finalizeReplica();
+
+        restoreBackup(backup);
+
+        assertFile("/open", blockId, 900, 1);
+    }
+
+    @Test
     void usesNoReplicaOfASkippedIncarnation() throws IOException {
         OpenFile file = cluster.createFile("/open", 2, 0, 1);
         long blockId = file.block().blockId();
@@ -290,5 +329,13 @@ class RestoreOpenFilesTest extends RestoreFixture {
         cluster.runSeconds(2);
 
         assertFile("/open", file.block().blockId(), 700, 1);
+    }
+
+    private void closeAndTruncate(OpenFile file, int length, int newLength) {
+        BlockVersion block =
+                new BlockVersion(file.block().blockId(), file.block().generation(), length);
+        assertThat(cluster.call(new ClientRequest.Complete("/open", 0, ScriptedCluster.WRITER, block)))
+                .isTrue();
+        cluster.call(new ClientRequest.Truncate("/open", newLength, ScriptedCluster.WRITER));
     }
 }
