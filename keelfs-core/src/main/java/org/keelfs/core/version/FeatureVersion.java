@@ -40,6 +40,15 @@ public final class FeatureVersion {
     /** A block's row bounds its number of replicas, and records change that bound. */
     public static final int REPLICA_BOUNDS = V4;
 
+    /** S3 copies an ACL to new directories, recognizes implicit ones by values instead of ids, and can make a replaced file private. */
+    public static final int S3_INHERITED_ACCESS = V5;
+
+    /** A watch stores for how much serving time it has had no reader. */
+    public static final int WATCH_IDLE_TIMES = V5;
+
+    /** A schedule's rule stores the ranges of periods that it has done. */
+    public static final int SCHEDULE_HISTORY = V5;
+
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 

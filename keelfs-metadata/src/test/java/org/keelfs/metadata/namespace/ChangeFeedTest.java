@@ -408,6 +408,19 @@ class ChangeFeedTest extends NamespaceFixture {
     }
 
     @Test
+    void stopsNoWatchBecauseOfAClockJump() {
+        long position = startWatch("/runs");
+        simulation.runFor(FEED_IDLE_TIMEOUT.dividedBy(4));
+        simulation.getNode("metadata-0").jumpWallClock(Duration.ofDays(8));
+        simulation.runFor(FEED_IDLE_TIMEOUT.dividedBy(4));
+        failOver();
+        simulation.runFor(FEED_IDLE_TIMEOUT.dividedBy(3));
+        makeDirectory("/runs/a", 0755);
+
+        assertThat(readEvents("/runs", position)).containsExactly("CREATE /runs/a");
+    }
+
+    @Test
     void replacesAnIdleWatchAtTheUsersLimit() {
         user = "bob";
         startWatch("/runs");

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Append;
@@ -28,6 +29,7 @@ import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.OpenedObject;
+import org.keelfs.metadata.namespace.object.ObjectPaths;
 import org.keelfs.metadata.s3.proto.ListObjectsRequest;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.OpenObjectRequest;
@@ -125,8 +127,14 @@ class CompactionTest extends NamespaceFixture {
         call(new SetReplication(PATH, 2));
         assertRefused(ErrorKind.INVALID_PART, commit);
         call(new SetReplication(PATH, 3));
-        call(new Truncate("/.reserved/.inodes/" + commit.request().getCopyFileId(), BLOCK_SIZE, WRITER));
-        assertRefused(ErrorKind.INVALID_PART, commit);
+        String copyPath =
+                ObjectPaths.getStagingPath(user, "/") + "/" + commit.request().getFileId() + ".compaction";
+        writeFile(copyPath, BLOCK_SIZE);
+        assertRefused(
+                ErrorKind.INVALID_PART,
+                new CommitCompaction(commit.request().toBuilder()
+                        .setCopyFileId(getStatus(copyPath).fileId())
+                        .build()));
     }
 
     @Test
@@ -168,6 +176,20 @@ class CompactionTest extends NamespaceFixture {
         recordCount = records.size();
         assertThat(getBlocks(PATH)).hasSize(2);
         assertThat(records).hasSize(recordCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsForAReaderThroughAClockJump(boolean opensWhileClockIsBehind) {
+        Duration offset = Duration.ofDays(30);
+        if (opensWhileClockIsBehind) {
+            simulation.getNode("metadata-0").jumpWallClock(offset.negated());
+        }
+        var _ = getBlocks(PATH);
+
+        simulation.getNode("metadata-0").jumpWallClock(offset);
+
+        assertThat(hasJob()).isFalse();
     }
 
     @Test

@@ -37,6 +37,7 @@ import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
 import org.keelfs.metadata.api.ClientRequest.GetXAttrs;
 import org.keelfs.metadata.api.ClientRequest.ListObjects;
 import org.keelfs.metadata.api.ClientRequest.ListUploads;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ClientRequest.OpenObject;
 import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
@@ -583,7 +584,113 @@ class ObjectCallsTest extends NamespaceFixture {
         simulation.runFor(Duration.ofHours(2));
         assertThat(call(new GetContentSummary(BUCKET)).length()).isEqualTo(10);
         simulation.runFor(Duration.ofDays(7).plusHours(2));
-        assertThat(listDirectory(BUCKET)).isEmpty();
+        assertThat(call(new GetContentSummary(BUCKET)).length()).isZero();
+        simulation.runFor(Duration.ofHours(3));
+        assertThat(exists("/data/.s3-uploads")).isFalse();
+    }
+
+    @Test
+    void expiresNoUploadBecauseOfAClockJump() {
+        ObjectName upload = startUpload();
+        putPart(upload, 1, 10);
+        CommitObject commit = new CommitObject(stageObject("key", 100).build());
+
+        simulation.getNode("metadata-0").jumpWallClock(Duration.ofDays(8));
+        simulation.runFor(Duration.ofMinutes(30));
+        failOver();
+        simulation.runFor(Duration.ofMinutes(15));
+
+        call(commit);
+        call(createCompletion(upload, listParts(upload)));
+    }
+
+    @Test
+    void agesAnUploadFromItsLastPartAcrossFailoversButNotInSafeMode() {
+        ObjectName upload = startUpload();
+        simulation.runFor(Duration.ofDays(2));
+        putPart(upload, 1, 10);
+        cluster.safeMode = true;
+        simulation.runFor(Duration.ofDays(2));
+        cluster.safeMode = false;
+        for (int day = 0; day < 6; day++) {
+            simulation.runFor(Duration.ofDays(1));
+            failOver();
+        }
+        assertThat(listParts(upload)).hasSize(1);
+
+        simulation.runFor(Duration.ofHours(27));
+        assertThat(call(new GetContentSummary(BUCKET)).length()).isZero();
+    }
+
+    @Test
+    void letsNoHdfsCallCreateOrChangeAStagingDirectory() {
+        makeDirectory("/data/other", 0777);
+        assertRefused(ErrorKind.INVALID_ARGUMENT, new Rename("/data/other", "/data/.s3-uploads"));
+        assertRefused(ErrorKind.INVALID_ARGUMENT, new Mkdirs("/data/other/.s3-uploads/a", 0777, true));
+        ObjectName upload = startUpload();
+        putPart(upload, 1, 10);
+        String staging = ObjectPaths.getStagingPath(user, BUCKET);
+        String part = staging + "/" + UPLOAD_ID + "/00001";
+
+        for (String caller : List.of("alice", SUPERUSER)) {
+            user = caller;
+            List.<ClientRequest<?>>of(
+                            new Mkdirs(staging + "/directory", 0755, true),
+                            createRequest(staging + "/directory/file", false),
+                            createRequest(part, true),
+                            new Rename("/data/other", staging + "/other"),
+                            new Rename("/data/.s3-uploads", "/data/moved"),
+                            new SetPermission(staging, 0777),
+                            new SetTimes("/.reserved/.inodes/" + getStatus(part).fileId(), 1, 1),
+                            new ClientRequest.SetReplication(part, 2),
+                            new Append(part, WRITER, true),
+                            new Truncate(part, 1, WRITER))
+                    .forEach(request -> assertRefused(ErrorKind.ACCESS_DENIED, request));
+        }
+        user = "alice";
+        call(createCompletion(upload, listParts(upload)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 4, 7})
+    void hidesTheStagingDirectoryFromRecursiveCommands(int fileCount) {
+        user = SUPERUSER;
+        List<String> names = new ArrayList<>();
+        for (int index = 0; index < fileCount; index++) {
+            // These sort before and after the staging directory.
+            names.add((index % 2 == 0 ? "-" : "a") + index);
+            writeFile("/data/" + names.getLast(), 0);
+        }
+        call(new ClientRequest.AllowSnapshots(BUCKET));
+        call(new ClientRequest.CreateSnapshot(BUCKET, "first"));
+        putPart(startUpload(), 1, 10);
+        call(new ClientRequest.CreateSnapshot(BUCKET, "second"));
+
+        for (String path : List.of(BUCKET, "/data/.snapshot/second")) {
+            assertThat(listDirectory(path))
+                    .extracting(entry -> entry.name().toStringUtf8())
+                    .containsExactlyInAnyOrderElementsOf(names);
+        }
+        assertThat(call(new ClientRequest.CompareSnapshots(BUCKET, "first", "second", false, ""))
+                        .differences())
+                .isEmpty();
+    }
+
+    @Test
+    void completesPartsFromGatewaysWithDifferentReplications() {
+        ObjectName upload = startUpload();
+        putPart(upload, 1, 10);
+        String path = ObjectPaths.getStagingPath(user, BUCKET) + "/second";
+        call(new ClientRequest.Create(path, 0600, WRITER, true, false, false, 2, BLOCK_SIZE));
+        call(new ClientRequest.Complete(path, 0, WRITER, withLength(addBlock(path, null), 10)));
+        call(new CommitObject(CommitObjectRequest.newBuilder()
+                .setName(upload.toBuilder().setPartNumber(2))
+                .addSourceFileIds(getStatus(path).fileId())
+                .build()));
+
+        call(createCompletion(upload, listParts(upload)));
+
+        assertThat(call(new GetContentSummary(BUCKET)).spaceConsumed()).isEqualTo(3 * 20);
     }
 
     @Test
@@ -659,6 +766,12 @@ class ObjectCallsTest extends NamespaceFixture {
                 .setName(upload)
                 .addAllSourceFileIds(parts.stream().map(ObjectStatus::getFileId).toList())
                 .build());
+    }
+
+    private ObjectName startUpload() {
+        ObjectName upload = createName("big").toBuilder().setUploadId(UPLOAD_ID).build();
+        call(new StartUpload(StartUploadRequest.newBuilder().setName(upload).build()));
+        return upload;
     }
 
     private void changeAcl(String path, ChangeAcl.Operation operation, boolean defaultScope, String userName) {

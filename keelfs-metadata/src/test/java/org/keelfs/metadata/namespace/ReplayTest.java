@@ -48,6 +48,7 @@ import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.DelegationToken;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.proto.Credential;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
@@ -114,6 +115,7 @@ class ReplayTest extends NamespaceFixture {
                 .forEach(entry ->
                         call(new ClientRequest.DeleteSnapshot("/", entry.name().toStringUtf8())));
         listDirectory("/").forEach(entry -> call(new Delete("/" + entry.name().toStringUtf8(), true)));
+        call(new Delete("/" + StagingGuard.STAGING_NAME, true));
         simulation.runUntil(
                 () -> image.blocks().getBlockCount() == 0 && !image.namespace().needsReclaim());
         assertThat(image.namespace().getSnapshots().getUsedBytes()).isZero();
@@ -177,7 +179,7 @@ class ReplayTest extends NamespaceFixture {
             replaceClosedBlock(findLastBlock(path));
         }
         if (featureVersion.isAtLeast(FeatureVersion.NEWEST) && random.nextInt(20) == 0) {
-            runObjectCalls(path);
+            runObjectCalls();
         }
         if (random.nextInt(100) == 0) {
             runTokenCalls();
@@ -215,8 +217,8 @@ class ReplayTest extends NamespaceFixture {
         submit(new Rename(random.nextBoolean() ? "/parts" : "/opened", path));
     }
 
-    /** Publishes the file at {@code path}, if there is one, as an object or a part, and then completes or deletes something. */
-    private void runObjectCalls(String path) {
+    /** Publishes a staged file as an object or a part, and then completes or deletes something. */
+    private void runObjectCalls() {
         ObjectName name = ObjectName.newBuilder()
                 .setDirectory("/")
                 .setKey(drawPath().substring(1))
@@ -229,7 +231,13 @@ class ReplayTest extends NamespaceFixture {
         if (simulation.awaitResult(submit(new ClientRequest.CheckUpload(commit.build()))) instanceof UploadTarget target
                 && !target.getStagingDirectory().isEmpty()) {
             String temporaryPath = target.getStagingDirectory() + "/t" + records.size();
-            if (Boolean.TRUE.equals(simulation.awaitResult(submit(new Rename(path, temporaryPath))))) {
+            if (simulation.awaitResult(submit(createRequest(temporaryPath, false))) instanceof FileStatus) {
+                BlockVersion block =
+                        simulation.awaitResult(submit(new AddBlock(temporaryPath, 0, WRITER, null, List.of())))
+                                        instanceof LocatedBlock added
+                                ? withLength(added.block(), BLOCK_SIZE / 2)
+                                : null;
+                submit(new Complete(temporaryPath, 0, WRITER, block));
                 commit.addSourceFileIds(getStatus(temporaryPath).fileId());
                 submit(new ClientRequest.CommitObject(commit.setName(
                                 random.nextBoolean()
@@ -350,6 +358,10 @@ class ReplayTest extends NamespaceFixture {
         for (FileStatus entry : listDirectory(path + "/")) {
             String childPath = path + "/" + entry.name().toStringUtf8();
             total = total.plus(entry.directory() ? recountSubtree(childPath) : recountFile(childPath, entry));
+        }
+        String stagingRoot = path + "/" + StagingGuard.STAGING_NAME;
+        if (exists(stagingRoot)) {
+            total = total.plus(recountSubtree(stagingRoot));
         }
         ContentSummary summary = call(new GetContentSummary(path + "/"));
         assertThat(summary)

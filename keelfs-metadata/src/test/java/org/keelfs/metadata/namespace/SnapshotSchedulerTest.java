@@ -92,7 +92,7 @@ class SnapshotSchedulerTest extends NamespaceFixture {
     }
 
     @Test
-    void aClockJumpDisplacesOneSnapshotAndTheScheduleGoesOn() {
+    void aClockJumpDisplacesNoSnapshotAndTheScheduleGoesOn() {
         call(createSchedule("1m:5m"));
         runPeriods(4);
         jumpClock(Duration.ofDays(365));
@@ -102,11 +102,39 @@ class SnapshotSchedulerTest extends NamespaceFixture {
 
         assertThat(listSnapshots("/runs"))
                 .containsExactly(
+                        "auto-1m-19700101T000100Z",
                         "auto-1m-19700101T000200Z",
                         "auto-1m-19700101T000300Z",
                         "auto-1m-19700101T000400Z",
                         "auto-1m-19700101T000500Z",
                         "auto-1m-19710101T000400Z");
+        assertThat(listCreatedNames()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void keepsTheOnlySnapshotThroughClockJumpsAndExpiresTheMisdatedOnesLater() {
+        call(createSchedule("1m:1m"));
+        runPeriods(0);
+        for (int dayCount : List.of(5, 5, -10)) {
+            jumpClock(Duration.ofDays(dayCount));
+            runPeriods(0);
+        }
+        assertThat(listSnapshots("/runs")).contains("auto-1m-19700101T000000Z");
+        assertThat(listCreatedNames()).doesNotHaveDuplicates();
+
+        runPeriods(2);
+        assertThat(listSnapshots("/runs")).containsExactly("auto-1m-19700101T000200Z");
+    }
+
+    @Test
+    void doesNotRetakeAnExpiredSnapshotWhenTheClockReturns() {
+        call(createSchedule("1m:2m"));
+        runPeriods(5);
+        failOver(image.copyThroughCheckpoint());
+        jumpClock(MINUTE.multipliedBy(-4));
+        runPeriods(2);
+
+        assertThat(listSnapshots("/runs")).containsExactly("auto-1m-19700101T000400Z", "auto-1m-19700101T000500Z");
         assertThat(listCreatedNames()).doesNotHaveDuplicates();
     }
 

@@ -204,9 +204,9 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     ""),
             new PlantedBug(
                     "The trash ages by the wall clock",
-                    "metadata.namespace.change.TrashEmptier",
-                    "startWallMillis + servingNanos / 1_000_000",
-                    "clock.wallTimeMillis()"),
+                    "metadata.namespace.call.ServingClock",
+                    "servingNanos / 1_000_000",
+                    "clock.wallTimeMillis() - startWallMillis"),
             new PlantedBug(
                     "Repair ignores the roster",
                     "metadata.replication.BlockAssessment",

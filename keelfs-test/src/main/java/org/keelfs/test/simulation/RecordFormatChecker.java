@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static org.keelfs.test.simulation.Violations.check;
 
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.proto.EditRecord;
 
 /** Checks that a cluster which can still be rolled back commits no field that its feature version lacks. */
@@ -18,6 +19,12 @@ final class RecordFormatChecker {
     }
 
     private static boolean hasVersion5Field(EditRecord record) {
-        return record.getFeatureVersion() >= FeatureVersion.V5;
+        NamespaceEdit edit = record.getNamespace();
+        return record.getFeatureVersion() >= FeatureVersion.V5
+                || edit.getCommitObject().getInheritsAccess()
+                || edit.getCommitObject().getRemovedPermission() != 0
+                || edit.getMarkDirectory().getHashesValues()
+                || edit.getUpdateWatches().getWatchesList().stream().anyMatch(watch -> watch.getIdleMillis() != 0)
+                || edit.getSetSchedule().getRulesList().stream().anyMatch(rule -> rule.getDoneRangesCount() > 0);
     }
 }

@@ -15,4 +15,5 @@ public record CallSupport(
         Permissions permissions,
         PathResolver resolver,
         BlockLocator locator,
-        EditWriter edits) {}
+        EditWriter edits,
+        ServingClock servingClock) {}

@@ -7,6 +7,7 @@ import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.InodeVersions;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.SnapshotGuard;
+import org.keelfs.metadata.namespace.StagingGuard;
 import org.keelfs.metadata.namespace.proto.FenceCallEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.proto.CallIdentity;
@@ -20,6 +21,7 @@ public final class EditWriter {
     private final EventLoop applyLoop;
     private final InodeVersions versions;
     private final SnapshotGuard snapshotGuard;
+    private final StagingGuard stagingGuard;
     private boolean readOnly;
 
     public EditWriter(NamespaceState state, EditLog editLog, EventLoop applyLoop) {
@@ -28,6 +30,7 @@ public final class EditWriter {
         this.editLog = editLog;
         versions = new InodeVersions(state.getInodes());
         snapshotGuard = new SnapshotGuard(state);
+        stagingGuard = new StagingGuard(state.getTree());
     }
 
     public InodeVersions getVersions() {
@@ -41,6 +44,11 @@ public final class EditWriter {
 
     /** Appends and applies the one edit that is the effect of {@code call}, or throws {@link RefusedEditException}. */
     public CallOutcome appendCallEdit(Call call, NamespaceEdit.Builder edit) {
+        try {
+            stagingGuard.checkEdit(edit);
+        } catch (ClientException e) {
+            throw new RefusedEditException(e);
+        }
         ClientException refusal = snapshotGuard.findRefusal(edit);
         if (refusal != null) {
             throw new RefusedEditException(refusal);

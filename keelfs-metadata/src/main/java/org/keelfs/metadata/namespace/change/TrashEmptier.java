@@ -12,6 +12,7 @@ import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.call.ServingClock;
 import org.keelfs.metadata.namespace.proto.DeleteEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Expires the trash of Hadoop's shell, in HDFS's layout. At each interval, every {@code /user/NAME/.Trash/Current} is
  * renamed to a checkpoint that is named after the time, and checkpoints older than the retention are deleted.
  *
- * <p>A wall clock can be wrong by days, so age is measured with the monotonic clock, and only while the server accepts
- * changes. Each pass adds that time since the previous one to a checkpoint's access time, which directories do not otherwise
+ * <p>Age is measured with the {@link ServingClock}.
+ * Each pass adds that time since the previous one to a checkpoint's access time, which directories do not otherwise
  * use. The age is stored negated, because no client can set a negative time. A new active server
  * continues from those values, so a failover or an outage can only delay an expiry.
  */
@@ -49,9 +50,6 @@ public final class TrashEmptier {
     private static final int ENTRIES_PER_PAGE = 64;
     private static final byte[] BEFORE_FIRST_CHECKPOINT = {'0'};
 
-    /** Slices run every second. A longer interval is an outage: safe mode, a pause, or a lost journal majority. */
-    private static final Duration MAX_SLICE_INTERVAL = Duration.ofMillis(1500);
-
     private static final int MAX_DELETES_PER_SLICE = 16;
 
     /** An access time above this is a date that a client has set, and not an age. */
@@ -64,14 +62,11 @@ public final class TrashEmptier {
     private final InodeTable inodes;
     private final EditWriter edits;
     private final TrashCheckpoints checkpoints;
-    private final Clock clock;
+    private final ServingClock servingClock;
     private final long retentionMillis;
     private final long checkpointIntervalMillis;
     private final long passIntervalMillis;
     private final long startWallMillis;
-    private final long startNanos;
-    private long lastSliceNanos;
-    private long servingNanos;
     private boolean quorumReached = true;
     private long passStartMillis;
     private long lastSliceMillis;
@@ -96,15 +91,13 @@ public final class TrashEmptier {
         this.tree = support.state().getTree();
         this.inodes = tree.getInodes();
         this.edits = support.edits();
-        this.clock = clock;
+        servingClock = support.servingClock();
         checkpoints = new TrashCheckpoints(support);
         retentionMillis =
                 support.configuration().get(NamespaceSettings.TRASH_RETENTION).toMillis();
         checkpointIntervalMillis = Math.max(1000, retentionMillis / CHECKPOINTS_PER_RETENTION);
         passIntervalMillis = Math.max(1000, checkpointIntervalMillis / PASSES_PER_CHECKPOINT);
         startWallMillis = clock.wallTimeMillis();
-        startNanos = clock.nowNanos();
-        lastSliceNanos = startNanos;
         passStartMillis = startWallMillis;
         lastSliceMillis = startWallMillis;
     }
@@ -127,10 +120,8 @@ public final class TrashEmptier {
         if (retentionMillis == 0 || !quorumReached) {
             return;
         }
-        advanceServingTime();
-        long steadyMillis = startWallMillis + servingNanos / 1_000_000;
-        long checkpointMillis =
-                Math.max(startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000, clock.wallTimeMillis());
+        long steadyMillis = startWallMillis + servingClock.getServingMillis();
+        long checkpointMillis = servingClock.getLatestWallMillis();
         byte[] startAfter = lastHomeName;
         if (startAfter == null) {
             if (steadyMillis / passIntervalMillis == passStartMillis / passIntervalMillis) {
@@ -165,14 +156,6 @@ public final class TrashEmptier {
             lastEntryName = BEFORE_FIRST_CHECKPOINT;
         }
         lastSliceMillis = steadyMillis;
-    }
-
-    private void advanceServingTime() {
-        long intervalNanos = clock.nowNanos() - lastSliceNanos;
-        lastSliceNanos += intervalNanos;
-        if (intervalNanos <= MAX_SLICE_INTERVAL.toNanos()) {
-            servingNanos += intervalNanos;
-        }
     }
 
     /** Advances the age of each checkpoint among {@code entries}, deletes those above the retention, and returns their number. */

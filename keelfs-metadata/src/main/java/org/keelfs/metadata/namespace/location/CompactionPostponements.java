@@ -1,10 +1,10 @@
 package org.keelfs.metadata.namespace.location;
 
-import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.namespace.CompactionSettings;
 import org.keelfs.metadata.namespace.StoredObjects;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.call.ServingClock;
 import org.keelfs.metadata.namespace.change.XAttrCalls;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.PostponeCompactionEdit;
@@ -12,7 +12,7 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 
 /**
  * Makes the compaction of a file wait for its HDFS readers, whose streams fail if their blocks are replaced. No client reports
- * that it has closed a stream, so each grant of blocks postpones the compaction by a timeout. A wrong clock can fail a stream, but
+ * that it has closed a stream, so each grant of blocks postpones the compaction by a timeout. A clock that is wrong when the server becomes active can fail a stream, but
  * the old and the new blocks hold the same bytes (I2).
  */
 public final class CompactionPostponements {
@@ -22,11 +22,11 @@ public final class CompactionPostponements {
     private final InodeTable inodes;
     private final StoredObjects objects;
     private final EditWriter edits;
-    private final Clock clock;
+    private final ServingClock clock;
     private final long timeoutMillis;
 
-    public CompactionPostponements(CallSupport support, Clock clock) {
-        this.clock = clock;
+    public CompactionPostponements(CallSupport support) {
+        clock = support.servingClock();
         inodes = support.state().getInodes();
         objects = support.state().getStoredObjects();
         edits = support.edits();
@@ -37,7 +37,7 @@ public final class CompactionPostponements {
     /** Returns whether a grant of the blocks of {@code file} needs a record. Thread-safe. */
     public boolean needsPostponement(int file) {
         long compactionTime = InodeTable.isView(file) ? 0 : objects.getCompactionTime(file);
-        return compactionTime != 0 && compactionTime < clock.wallTimeMillis() + timeoutMillis;
+        return compactionTime != 0 && compactionTime < clock.getLatestWallMillis() + timeoutMillis;
     }
 
     /** Call it on the apply thread, in the call that grants the blocks. Its record is no change, so safe mode allows it. A full table of attributes fails no open, and refuses compactions too. */
@@ -47,7 +47,7 @@ public final class CompactionPostponements {
                     .setPostponeCompaction(PostponeCompactionEdit.newBuilder()
                             .setInode(file)
                             .setCompactionTime(
-                                    clock.wallTimeMillis() + timeoutMillis + timeoutMillis / MARGIN_DIVISOR)));
+                                    clock.getLatestWallMillis() + timeoutMillis + timeoutMillis / MARGIN_DIVISOR)));
         }
     }
 }

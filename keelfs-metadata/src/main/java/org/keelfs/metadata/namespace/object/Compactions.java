@@ -162,7 +162,7 @@ public final class Compactions {
     private boolean isCompactable(int file) {
         long compactionTime = objects.getCompactionTime(file);
         return compactionTime != 0
-                && compactionTime <= clock.wallTimeMillis()
+                && compactionTime <= support.servingClock().getEarliestWallMillis()
                 && !state.isOpenForWriting(file)
                 && state.getTree().findLinkedInode(inodes.getFileId(file)) != 0
                 && !state.isInSnapshot(file);

@@ -192,6 +192,10 @@ public final class ObjectChanges {
         NamespaceEdit.Builder edit = NamespaceEdit.newBuilder();
         if (!isDirectory) {
             edit.setCommitObject(planFile(user, request, path));
+            if (name.getPartNumber() != 0) {
+                UploadExpirer.resetAge(
+                        inodes, edits, edit.getCommitObject().getPath().getParent());
+            }
         } else if (path.getInode() != 0) {
             edit.getMarkDirectoryBuilder().setInode(path.getInode()).setAttributes(request.getAttributes());
         } else {
@@ -237,7 +241,9 @@ public final class ObjectChanges {
                             "The directory " + name.getKey() + " allows snapshots and is not empty");
                 }
                 XAttrCalls.checkReserve(inodes, inode);
-                edit.getMarkDirectoryBuilder().setInode(inode).setHashesValues(edits.isAtLeast(FeatureVersion.V5));
+                edit.getMarkDirectoryBuilder()
+                        .setInode(inode)
+                        .setHashesValues(edits.isAtLeast(FeatureVersion.S3_INHERITED_ACCESS));
             } else {
                 edit.getDeleteBuilder().setInode(findOutermostImplicitAncestor(user, inode, bucket));
             }
@@ -383,7 +389,7 @@ public final class ObjectChanges {
         if (isPrivate
                 && path.getInode() != 0
                 && permissions.isOwner(user, path.getInode())
-                && edits.isAtLeast(FeatureVersion.V5)) {
+                && edits.isAtLeast(FeatureVersion.S3_INHERITED_ACCESS)) {
             edit.setRemovedPermission(0077);
         }
         return edit.mergeFrom(planPath(user, path, OptionalInt.of(mode)).build())
@@ -393,14 +399,14 @@ public final class ObjectChanges {
 
     private CommitObjectEdit.Builder planPath(User user, ResolvedPath path, OptionalInt fileMode)
             throws ClientException {
-        boolean inheritsAccess = edits.isAtLeast(FeatureVersion.V5);
+        boolean inheritsAccess = edits.isAtLeast(FeatureVersion.S3_INHERITED_ACCESS);
         int directoryMode = state.getImplicitDirectories().getNewMode(path.getExistingAncestor(), inheritsAccess);
         return CommitObjectEdit.newBuilder()
                 .setPath(newPaths.planObject(user, path, fileMode, directoryMode))
                 .setInheritsAccess(inheritsAccess);
     }
 
-    /** Returns distinct closed files of the user in {@code directory}, all with the same replication. */
+    /** Returns distinct closed files of the user in {@code directory}. */
     private IntList resolveSources(User user, List<Long> fileIds, int directory) throws ClientException {
         Limits.checkRange(
                 ErrorKind.INVALID_ARGUMENT, "The number of sources", fileIds.size(), 1, ObjectPaths.MAX_PART_NUMBER);
@@ -415,7 +421,6 @@ public final class ObjectChanges {
                     || !paths.isOwner(user, source)
                     || state.isOpenForWriting(source)
                     || inodes.countXAttrs(source) > 1
-                    || inodes.getReplication(source) != inodes.getReplication(inodes.findInode(fileIds.getFirst()))
                     || !sources.add(source)) {
                 throw new ClientException(
                         ErrorKind.INVALID_PART, "The staged file " + fileId + " has been replaced, changed or deleted");
@@ -428,9 +433,9 @@ public final class ObjectChanges {
 
     /** The directories above the staging directory are charged for the sources already. */
     private void checkQuotas(ResolvedPath path, IntList sources) throws ClientException {
-        long addedBytes = sources.intStream()
-                .mapToLong(source -> state.getFileBlocks().getUsage(source).replicatedBytes())
-                .sum();
+        // The object has the replication of its first source.
+        long addedBytes =
+                sources.intStream().mapToLong(inodes::getLength).sum() * inodes.getReplication(sources.getInt(0));
         state.getQuotas().checkGrowth(path.getExistingAncestor(), 0, addedBytes, sources.getInt(0), path.getInode());
     }
 
@@ -494,7 +499,7 @@ public final class ObjectChanges {
         permissions.checkAccess(user, inodes.getParent(inode), WRITE);
     }
 
-    /** A subdirectory, which a user can move into an upload through HDFS, may hold what that user may not delete. */
+    /** A subdirectory, which an earlier release let a user move into an upload, may hold what that user may not delete. */
     private void checkHoldsOnlyFiles(int upload) throws ClientException {
         if (inodes.getUsageBelow(upload).directoryCount() > 0) {
             throw new ClientException(ErrorKind.ACCESS_DENIED, state.getTree().getPath(upload) + " has a subdirectory");

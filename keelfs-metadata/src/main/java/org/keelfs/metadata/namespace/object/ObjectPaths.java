@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.StagingGuard;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
 import org.keelfs.metadata.namespace.access.User;
@@ -23,14 +24,14 @@ import org.keelfs.metadata.s3.proto.ObjectStatus;
  * Maps keys and uploads to paths. A key is a path below its bucket's directory, and a key that ends in a slash is a directory.
  *
  * <pre>
- * BUCKET/.s3-uploads/                  owned by the root's owner; only the server adds to it
+ * BUCKET/.s3-uploads/                  the staging root; see {@link StagingGuard}
  * BUCKET/.s3-uploads/USER/             a user's staging directory, with the temporary files of running requests
  * BUCKET/.s3-uploads/USER/UPLOAD/      a multipart upload
  * BUCKET/.s3-uploads/USER/UPLOAD/00001 a part
  * </pre>
  */
 public final class ObjectPaths {
-    public static final String STAGING_NAME = ".s3-uploads";
+    public static final String STAGING_NAME = StagingGuard.STAGING_NAME;
     public static final int MAX_PART_NUMBER = 10_000;
 
     private static final Pattern UPLOAD_ID = Pattern.compile("[0-9a-f]{32}");
@@ -66,6 +67,11 @@ public final class ObjectPaths {
 
     public static String joinPath(String directory, String relativePath) {
         return directory.endsWith("/") ? directory + relativePath : directory + "/" + relativePath;
+    }
+
+    /** Returns whether {@code name} has the form of a user's staging directory, which is that of an upload's id. */
+    static boolean isGeneratedName(byte[] name) {
+        return UPLOAD_ID.matcher(new String(name, UTF_8)).matches();
     }
 
     static String formatPartName(int partNumber) {

@@ -14,8 +14,11 @@ import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.call.ServingClock;
 import org.keelfs.metadata.namespace.proto.DeleteEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.s3.proto.Bucket;
@@ -23,14 +26,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes abandoned multipart uploads, the temporary files of dead gateways, and unused staging directories. A wrong clock can
- * only fail an upload, whose client is told so (I2).
+ * Deletes abandoned multipart uploads, the temporary files of dead gateways, and unused staging directories. Like a trash
+ * checkpoint, each entry stores its age by the {@link ServingClock} as a negative access time, to which every pass adds (I2).
  */
 public final class UploadExpirer {
     private static final Logger LOG = LoggerFactory.getLogger(UploadExpirer.class);
 
     /** A gateway commits a temporary file as soon as it has closed it. */
     private static final Duration TEMPORARY_EXPIRY = Duration.ofHours(1);
+
+    /** Each pass writes a record for each entry, and a failover loses the time since the last one. */
+    private static final int PASSES_PER_TEMPORARY_EXPIRY = 12;
+
+    /** The age of an entry that one pass has seen. */
+    private static final long INITIAL_AGE_MILLIS = 1;
 
     private static final int MAX_VISITS_PER_SLICE = 64;
     private static final byte[] NO_NAME = {};
@@ -49,6 +58,16 @@ public final class UploadExpirer {
     private final Clock clock;
     private final long uploadExpiryMillis;
     private final long temporaryExpiryMillis;
+
+    private boolean passRunning;
+    private long passStartMillis;
+    private long passEndMillis;
+
+    /** The serving time from the start of the previous pass to the start of the running one. */
+    private long ageIncrementMillis;
+
+    /** The same from the end of the previous pass, for an entry that it first saw. */
+    private long firstAgeIncrementMillis;
 
     /** The cursor: the last bucket, staging directory and entry that the running pass has finished. */
     private String lastBucketName = "";
@@ -69,14 +88,14 @@ public final class UploadExpirer {
 
     /** Returns the directory that holds the staging directories of {@code bucket}, or 0. */
     public static int findStagingRoot(NamespaceState state, Bucket bucket) {
-        int inode = findDirectory(state, ObjectPaths.joinPath(bucket.getDirectory(), ObjectPaths.STAGING_NAME));
-        // One that a user has made through HDFS is not the server's to empty.
-        return inode != 0
-                        && state.getOwnership(inode)
-                                .owner()
-                                .equals(state.getOwnership(DirectoryTree.ROOT).owner())
-                ? inode
-                : 0;
+        return findDirectory(state, ObjectPaths.joinPath(bucket.getDirectory(), ObjectPaths.STAGING_NAME));
+    }
+
+    /** Restarts the expiry of {@code upload}. It precedes the record of a new part, so that no failover separates them. */
+    static void resetAge(InodeTable inodes, EditWriter edits, int upload) {
+        if (inodes.getAccessTime(upload) < 0) {
+            setAge(edits, upload, 0);
+        }
     }
 
     /** Returns the directory at the absolute path {@code path}, or 0. */
@@ -93,10 +112,22 @@ public final class UploadExpirer {
 
     /** Does a bounded amount of work. Call it every second outside safe mode. */
     public void runSlice() {
+        long nowMillis = support.servingClock().getServingMillis();
+        if (!passRunning) {
+            if (nowMillis - passStartMillis <= temporaryExpiryMillis / PASSES_PER_TEMPORARY_EXPIRY) {
+                return;
+            }
+            passRunning = true;
+            ageIncrementMillis = nowMillis - passStartMillis;
+            firstAgeIncrementMillis = nowMillis - passEndMillis;
+            passStartMillis = nowMillis;
+        }
         for (int visitCount = 0; visitCount < MAX_VISITS_PER_SLICE; visitCount++) {
             Bucket bucket = findNextBucket();
             if (bucket == null) {
                 lastBucketName = "";
+                passRunning = false;
+                passEndMillis = nowMillis;
                 return;
             }
             visitNextEntry(bucket);
@@ -119,6 +150,12 @@ public final class UploadExpirer {
             deleteIfUnused(stagingRoot);
             return;
         }
+        // An earlier release let users give this name to a directory of their own.
+        if (!ObjectPaths.isGeneratedName(inodes.getName(stagingDirectory))) {
+            lastUserName = inodes.getName(stagingDirectory);
+            lastEntryName = NO_NAME;
+            return;
+        }
         int entry = findNextChild(stagingDirectory, lastEntryName);
         if (entry == 0) {
             lastUserName = inodes.getName(stagingDirectory);
@@ -128,10 +165,10 @@ public final class UploadExpirer {
         }
         lastEntryName = inodes.getName(entry);
         if (!inodes.isDirectory(entry)) {
-            if (!state.isOpenForWriting(entry) && isOlderThan(entry, temporaryExpiryMillis)) {
+            if (!state.isOpenForWriting(entry) && !tryAdvanceAge(entry, temporaryExpiryMillis)) {
                 deleteInode(entry);
             }
-        } else if (isUpload(entry) && isOlderThan(entry, uploadExpiryMillis)) {
+        } else if (isUpload(entry) && !tryAdvanceAge(entry, uploadExpiryMillis)) {
             LOG.info(
                     "Deleting the expired upload {}",
                     TextFormat.escapeBytes(ByteString.copyFromUtf8(tree.getPath(entry))));
@@ -139,7 +176,7 @@ public final class UploadExpirer {
         }
     }
 
-    /** Any other directory was moved here through HDFS, and may hold what its mover may not delete. */
+    /** Any other directory was moved here under an earlier release, and may hold what its mover may not delete. */
     private boolean isUpload(int directory) {
         return !state.getStoredObjects().getAttributes(directory).getKey().isEmpty()
                 && inodes.getUsageBelow(directory).directoryCount() == 0;
@@ -152,17 +189,32 @@ public final class UploadExpirer {
         return children.isEmpty() ? 0 : children.getInt(0);
     }
 
+    /** An empty directory holds no data, and the next upload creates it again, so the wall clock suffices. */
     private void deleteIfUnused(int directory) {
         if (directory != 0
                 && inodes.isDirectory(directory)
                 && inodes.getChildCount(directory) == 0
-                && isOlderThan(directory, temporaryExpiryMillis)) {
+                && clock.wallTimeMillis() - inodes.getModificationTime(directory) > temporaryExpiryMillis) {
             deleteInode(directory);
         }
     }
 
-    private boolean isOlderThan(int inode, long ageMillis) {
-        return clock.wallTimeMillis() - inodes.getModificationTime(inode) > ageMillis;
+    /** Returns false if {@code entry} has become older than {@code expiryMillis}. */
+    private boolean tryAdvanceAge(int entry, long expiryMillis) {
+        long oldAgeMillis = -inodes.getAccessTime(entry);
+        long ageMillis = oldAgeMillis <= 0
+                ? INITIAL_AGE_MILLIS
+                : oldAgeMillis + (oldAgeMillis == INITIAL_AGE_MILLIS ? firstAgeIncrementMillis : ageIncrementMillis);
+        if (ageMillis - INITIAL_AGE_MILLIS > expiryMillis) {
+            return false;
+        }
+        setAge(support.edits(), entry, ageMillis);
+        return true;
+    }
+
+    private static void setAge(EditWriter edits, int entry, long ageMillis) {
+        edits.appendServerEdit(NamespaceEdit.newBuilder()
+                .setSetAttributes(SetAttributesEdit.newBuilder().setInode(entry).setAccessTime(-ageMillis)));
     }
 
     private void deleteInode(int inode) {

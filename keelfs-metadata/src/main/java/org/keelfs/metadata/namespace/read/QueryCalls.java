@@ -31,6 +31,7 @@ import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.Ownership;
+import org.keelfs.metadata.namespace.StagingGuard;
 import org.keelfs.metadata.namespace.TruncateMarkers;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
@@ -191,12 +192,18 @@ public final class QueryCalls {
                     (view, name) ->
                             createEntry(context, view, name, request.needLocations(), request.needOpenBlock())));
         }
-        IntList children = tree.listChildren(inode, request.startAfter().toByteArray(), pageSize + 1);
-        int followingCount = children.size() <= pageSize
+        byte[] startAfter = request.startAfter().toByteArray();
+        int stagingRoot = StagingGuard.findStagingRoot(tree, inode, startAfter);
+        int hiddenCount = stagingRoot == 0 ? 0 : 1;
+        IntList children = tree.listChildren(inode, startAfter, pageSize + 1 + hiddenCount);
+        int followingCount = children.size() <= pageSize + hiddenCount
                 ? children.size()
-                : tree.countChildrenAfter(inode, request.startAfter().toByteArray(), call != null);
+                : tree.countChildrenAfter(inode, startAfter, call != null);
         if (followingCount == DirectoryTree.UNKNOWN_COUNT) {
             return Optional.of(new DirectoryListing(List.of(), followingCount));
+        }
+        if (stagingRoot != 0) {
+            children.rem(stagingRoot);
         }
         List<FileStatus> entries = new ArrayList<>(children.size());
         int blockBudget = pageSize;
@@ -212,7 +219,7 @@ public final class QueryCalls {
                 blockBudget -= inodes.getBlockCount(child);
             }
         }
-        return Optional.of(new DirectoryListing(entries, followingCount - entries.size()));
+        return Optional.of(new DirectoryListing(entries, followingCount - hiddenCount - entries.size()));
     }
 
     /** Returns null while the call is held. */

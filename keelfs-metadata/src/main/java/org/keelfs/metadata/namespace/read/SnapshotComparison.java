@@ -16,6 +16,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.SnapshotDifferences.Difference;
 import org.keelfs.metadata.api.SnapshotDifferences.Kind;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.StagingGuard;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
@@ -153,6 +154,9 @@ final class SnapshotComparison {
             laterChild = entry.isValidAt(laterId) ? entry.inode() : laterChild;
         }
         sliceRowCount++;
+        if (StagingGuard.isStagingName(level.lastName)) {
+            return;
+        }
         String path = level.pathPrefix + new String(level.lastName, UTF_8);
         if (laterChild != earlierChild) {
             reportDirectory(level);

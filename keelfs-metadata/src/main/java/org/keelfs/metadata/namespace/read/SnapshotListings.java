@@ -13,6 +13,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.StagingGuard;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
 import org.keelfs.metadata.namespace.call.Call;
@@ -95,7 +96,8 @@ final class SnapshotListings {
             blockBudget -=
                     status.locations() == null ? 0 : status.locations().blocks().size();
         }
-        int followingCount = startAfter.length == 0
+        // The count of children includes a staging root, so it must not announce a page after the last one.
+        int followingCount = startAfter.length == 0 && !scan.cursors().isEmpty()
                 ? inodes.getChildCount(path.getInode())
                 : scan.entries().size();
         return new DirectoryListing(statuses, followingCount - statuses.size());
@@ -161,7 +163,7 @@ final class SnapshotListings {
         Cursor cursor = scan.cursors().pop();
         SnapshotTrees.Batch batch = trees.readBatch(cursor.directory(), cursor.startAfter());
         batch.entries().stream()
-                .filter(entry -> entry.isValidAt(scan.snapshotId()))
+                .filter(entry -> entry.isValidAt(scan.snapshotId()) && !StagingGuard.isStagingName(entry.name()))
                 .forEach(scan.entries()::add);
         byte[] lastName = batch.lastName();
         if (lastName != null) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,11 +13,13 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots;
+import org.keelfs.metadata.schedule.proto.SnapshotSchedule.PeriodRange;
 import org.keelfs.metadata.schedule.proto.SnapshotSchedule.Rule;
 
 /** The text, the limits and the snapshot names of a schedule's rules. */
 public final class ScheduleRules {
     private static final int MAX_RULE_COUNT = 8;
+    private static final int MAX_DONE_RANGE_COUNT = 16;
     private static final long MAX_INTERVAL_SECONDS = Duration.ofDays(3650).toSeconds();
     private static final List<Map.Entry<String, Integer>> UNITS =
             List.of(Map.entry("d", 86_400), Map.entry("h", 3600), Map.entry("m", 60), Map.entry("s", 1));
@@ -78,6 +81,28 @@ public final class ScheduleRules {
     /** Returns the start of the rule's period that includes {@code timeMillis}, in seconds since 1970. */
     static long getPeriodStart(Rule rule, long timeMillis) {
         return Math.floorDiv(timeMillis, rule.getIntervalSeconds() * 1000) * rule.getIntervalSeconds();
+    }
+
+    /** Returns whether the rule has done the period that starts at {@code startSeconds}, before a jump of the clock. */
+    static boolean isDone(Rule rule, long startSeconds) {
+        return rule.getDoneRangesList().stream()
+                .anyMatch(range -> range.getFirstStart() <= startSeconds && startSeconds <= range.getLastStart());
+    }
+
+    /** Returns the rule's done ranges with the period that starts at {@code startSeconds}. An outage or a jump begins a new range. */
+    static List<PeriodRange> addDonePeriod(Rule rule, long startSeconds) {
+        List<PeriodRange> ranges = new ArrayList<>();
+        PeriodRange.Builder extended =
+                PeriodRange.newBuilder().setFirstStart(startSeconds).setLastStart(startSeconds);
+        for (PeriodRange range : rule.getDoneRangesList()) {
+            if (range.getLastStart() + rule.getIntervalSeconds() == startSeconds) {
+                extended.setFirstStart(range.getFirstStart());
+            } else {
+                ranges.add(range);
+            }
+        }
+        ranges.add(extended.build());
+        return ranges.subList(Math.max(0, ranges.size() - MAX_DONE_RANGE_COUNT), ranges.size());
     }
 
     /** Returns the name of the rule's snapshot for the period that starts at {@code startSeconds}. */

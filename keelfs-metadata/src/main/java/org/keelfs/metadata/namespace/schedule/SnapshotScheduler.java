@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.ScheduleSnapshots;
 import org.keelfs.metadata.api.Done;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>In each period of the wall clock a rule takes the snapshot that is named after the period, deletes its oldest snapshots beyond
  * the number that it keeps, and then journals the period as done. Each step can be repeated, so a failover between them does no harm.
- * Nothing expires by age, so a jump of the clock or an outage costs at most the one snapshot that a new one displaces (I2).
+ * Nothing expires by age. A period that does not follow the last one may come from a wrong clock, so its snapshot displaces no other,
+ * and no period is done twice (I2).
  */
 public final class SnapshotScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotScheduler.class);
@@ -39,6 +41,9 @@ public final class SnapshotScheduler {
     private static final int SLICE_COST = 4096;
 
     private static final int EDIT_COST = 128;
+
+    /** Bounds a rule's snapshots beyond its kept count, while none of its periods follows the one before. */
+    private static final int MAX_SURPLUS_COUNT = 16;
 
     private final CallSupport support;
     private final DirectoryTree tree;
@@ -78,12 +83,16 @@ public final class SnapshotScheduler {
         SnapshotSchedule.Builder schedule = SnapshotSchedule.newBuilder().setFileId(fileId);
         for (Rule rule : request.rules()) {
             // An unchanged rule keeps its progress.
+            Rule.Builder newRule = rule.toBuilder().clearDonePeriodStart().clearDoneRanges();
             schedule.addRules((oldSchedule == null ? List.<Rule>of() : oldSchedule.getRulesList())
                     .stream()
-                            .filter(oldRule -> oldRule.getIntervalSeconds() == rule.getIntervalSeconds()
-                                    && oldRule.getKeptCount() == rule.getKeptCount())
+                            .filter(oldRule -> oldRule.getIntervalSeconds() == rule.getIntervalSeconds())
+                            .map(oldRule -> oldRule.getKeptCount() == rule.getKeptCount()
+                                    ? oldRule
+                                    : newRule.addAllDoneRanges(oldRule.getDoneRangesList())
+                                            .build())
                             .findFirst()
-                            .orElse(rule.toBuilder().clearDonePeriodStart().build()));
+                            .orElseGet(newRule::build));
         }
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setSetSchedule(schedule));
         errorsByFileId.remove(fileId);
@@ -138,14 +147,17 @@ public final class SnapshotScheduler {
             if (rule.hasDonePeriodStart() && rule.getDonePeriodStart() == periodStart) {
                 continue;
             }
-            String error = takeSnapshot(root, ScheduleRules.formatName(rule, periodStart), nowMillis);
-            if (!expireSnapshots(root, rule)) {
+            boolean isDone = ScheduleRules.isDone(rule, periodStart);
+            String error = isDone ? "" : takeSnapshot(root, ScheduleRules.formatName(rule, periodStart), nowMillis);
+            if (!expireSnapshots(root, rule, periodStart, !error.isEmpty())) {
                 return false;
             }
             if (error.isEmpty()) {
-                SnapshotSchedule.Builder updated =
-                        schedule.toBuilder().setRules(index, rule.toBuilder().setDonePeriodStart(periodStart));
-                schedule = appendSchedule(updated);
+                Rule.Builder updated = rule.toBuilder().setDonePeriodStart(periodStart);
+                if (!isDone && edits.isAtLeast(FeatureVersion.SCHEDULE_HISTORY)) {
+                    updated.clearDoneRanges().addAllDoneRanges(ScheduleRules.addDonePeriod(rule, periodStart));
+                }
+                schedule = appendSchedule(schedule.toBuilder().setRules(index, updated));
             } else if (!error.equals(errorsByFileId.put(schedule.getFileId(), error))) {
                 LOG.warn(
                         "The schedule of the directory with file id {} took no snapshot: {}",
@@ -171,18 +183,37 @@ public final class SnapshotScheduler {
     }
 
     /** Returns false if the slice has ended before the last deletion. */
-    private boolean expireSnapshots(int root, Rule rule) {
+    private boolean expireSnapshots(int root, Rule rule, long periodStart, boolean needsSpace) {
         String prefix = ScheduleRules.formatNamePrefix(rule);
         List<DirectorySnapshot> ownSnapshots = snapshots.getSnapshots(root).stream()
                 .filter(snapshot -> snapshot.scheduled() && snapshot.name().startsWith(prefix))
                 .toList();
-        int expiredCount = (int) Math.max(0, ownSnapshots.size() - rule.getKeptCount());
+        int expiredCount = countExpired(ownSnapshots, rule, periodStart, needsSpace);
         int deletedCount = Math.min(expiredCount, SLICE_COST / EDIT_COST);
         ownSnapshots
                 .subList(0, deletedCount)
                 .forEach(snapshot -> appendEdit(DirectorySnapshotCalls.planDelete(snapshot)));
         remainingCost -= snapshots.getSnapshots(root).size();
         return deletedCount == expiredCount;
+    }
+
+    /** Returns how many of the rule's snapshots, which are in the order of their creation, expire in this period. */
+    private static int countExpired(
+            List<DirectorySnapshot> ownSnapshots, Rule rule, long periodStart, boolean needsSpace) {
+        int surplusCount = (int) Math.max(0, ownSnapshots.size() - rule.getKeptCount());
+        if (needsSpace || !rule.hasDonePeriodStart()) {
+            return surplusCount;
+        }
+        if (rule.getDonePeriodStart() + rule.getIntervalSeconds() != periodStart) {
+            return Math.max(0, surplusCount - MAX_SURPLUS_COUNT);
+        }
+        // A snapshot that is dated after this period does not count as one of the kept ones.
+        String currentName = ScheduleRules.formatName(rule, periodStart);
+        int endIndex = ownSnapshots.size();
+        for (long keptCount = 0; endIndex > 0 && keptCount < rule.getKeptCount(); endIndex--) {
+            keptCount += ownSnapshots.get(endIndex - 1).name().compareTo(currentName) <= 0 ? 1 : 0;
+        }
+        return endIndex;
     }
 
     private SnapshotSchedule appendSchedule(SnapshotSchedule.Builder builder) {

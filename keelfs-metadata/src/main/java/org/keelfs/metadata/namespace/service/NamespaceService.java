@@ -29,6 +29,7 @@ import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.call.FencedAttemptException;
 import org.keelfs.metadata.namespace.call.RefusedEditException;
+import org.keelfs.metadata.namespace.call.ServingClock;
 import org.keelfs.metadata.namespace.call.SliceScheduler;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
 import org.keelfs.metadata.namespace.cluster.StorageCluster;
@@ -58,6 +59,7 @@ public final class NamespaceService implements AutoCloseable {
     private final PathResolver resolver;
     private final EditWriter edits;
     private final CallAttempts attempts;
+    private final ServingClock servingClock;
     private final ReportProgress reports;
     private final CallHandlers handlers = new CallHandlers();
     private final ConcurrentQueries concurrentQueries;
@@ -88,11 +90,13 @@ public final class NamespaceService implements AutoCloseable {
         users = new UserDirectory(configuration);
         edits = new EditWriter(state, editLog, loop);
         attempts = new CallAttempts(state.getRetryCache(), edits);
+        servingClock = new ServingClock(clock);
         reports = new ReportProgress(cluster, clock);
         BlockLocator locator = new BlockLocator(state, cluster, tokens, reports);
         Permissions permissions = new Permissions(state);
         resolver = new PathResolver(state.getTree(), permissions);
-        CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
+        CallSupport support =
+                new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits, servingClock);
         SliceScheduler scheduler = new SliceScheduler(loop, clock);
         SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, scheduler, loop);
 
@@ -168,6 +172,7 @@ public final class NamespaceService implements AutoCloseable {
     public void setQuorumReached(boolean quorumReached) {
         writeHandlers.setQuorumReached(quorumReached);
         treeHandlers.setQuorumReached(quorumReached);
+        servingClock.setQuorumReached(quorumReached);
     }
 
     /** Appends an edit on the server's own account, also in safe mode. */
@@ -281,6 +286,7 @@ public final class NamespaceService implements AutoCloseable {
         boolean inSafeMode = cluster.replicas().findSafeModeReason() != null;
         writeHandlers.runMaintenance(inSafeMode);
         if (!inSafeMode) {
+            servingClock.advanceTime();
             objectHandlers.runMaintenance();
             snapshotScheduler.runMaintenance();
             treeHandlers.runMaintenance();

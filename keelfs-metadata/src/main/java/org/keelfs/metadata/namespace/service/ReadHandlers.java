@@ -55,7 +55,7 @@ final class ReadHandlers {
                 scheduler,
                 locations,
                 partialStreams,
-                new CompactionPostponements(support, clock),
+                new CompactionPostponements(support),
                 reports);
         concurrentQueries = new ConcurrentQueries(support, queries);
         handlers.addQuery(

@@ -456,7 +456,7 @@ public final class InodeTable {
     }
 
     /** Returns whether the name is {@code bytes[start, end)}. */
-    boolean hasName(int inode, byte[] bytes, int start, int end) {
+    public boolean hasName(int inode, byte[] bytes, int start, int end) {
         return getNameLength(inode) == end - start && compareName(inode, bytes, start, end) == 0;
     }
 
