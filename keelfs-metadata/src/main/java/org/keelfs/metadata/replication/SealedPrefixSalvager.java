@@ -42,11 +42,14 @@ final class SealedPrefixSalvager {
                 || cluster.locations().getCurrentNodes(blockId).length > 0) {
             return;
         }
-        ReplicaVersion version = cluster.getVersion(blockId);
         for (ClassifiedReplica classified : cluster.locations().getReplicas(blockId)) {
+            // After a restore, the replica can have the stamp of a later append.
+            ReplicaVersion version = cluster.getVersion(blockId).toBuilder()
+                    .setGenerationStamp(classified.replica().stamp())
+                    .build();
             Salvage salvage = new Salvage(version, classified.nodeIndex());
             if (classified.verdict() == Verdict.CORRUPT
-                    && classified.replica().stamp() == version.getGenerationStamp()
+                    && cluster.locations().wouldBeCurrent(blockId, version.getGenerationStamp(), version.getLength())
                     && classified.replica().length() > version.getLength()
                     && cluster.liveness().isResponsive(salvage.nodeIndex())
                     && !busyNodes.get(salvage.nodeIndex())

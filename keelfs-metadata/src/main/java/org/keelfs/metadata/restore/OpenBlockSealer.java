@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.proto.MeasurePrefixOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
@@ -123,12 +124,13 @@ final class OpenBlockSealer {
         while (runningCount < MAX_RUNNING_COUNT && !waitingBlockIds.isEmpty()) {
             long blockId = waitingBlockIds.remove();
             int[] holders = restored.getReplicas(blockId).stream()
-                    .filter(classified -> restored.isUsable(classified.replica()))
+                    .filter(classified ->
+                            restored.isOfThisHistory(classified.replica().stamp()))
                     .mapToInt(ClassifiedReplica::nodeIndex)
                     .distinct()
                     .toArray();
             if (holders.length == 0) {
-                finishAttempt(blockId, Map.of());
+                finishAttempt(blockId, Map.of(), List.of());
             } else {
                 runningCount++;
                 sendSealOrders(blockId, holders);
@@ -137,19 +139,32 @@ final class OpenBlockSealer {
     }
 
     private void sendSealOrders(long blockId, int[] holders) {
-        Order order = Order.newBuilder()
-                .setSeal(SealOrder.newBuilder().setBlockId(blockId))
-                .build();
         Map<Integer, OrderResult> resultsByNode = new TreeMap<>();
+        List<SealRule.Candidate> verifiedPrefixes = new ArrayList<>();
         OrderGroup.sendToAll(
                 holders,
-                (nodeIndex, onResult) -> orders.sendOrder(nodeIndex, order.toBuilder(), result -> {
-                    resultsByNode.put(nodeIndex, result);
-                    onResult.accept(result);
-                }),
+                (nodeIndex, onResult) -> {
+                    ClassifiedReplica reported = restored.findReplica(blockId, nodeIndex);
+                    boolean isCorrupt = reported != null && !restored.isUsable(reported.replica());
+                    Order.Builder order = isCorrupt
+                            ? Order.newBuilder()
+                                    .setMeasurePrefix(
+                                            MeasurePrefixOrder.newBuilder().setBlockId(blockId))
+                            : Order.newBuilder().setSeal(SealOrder.newBuilder().setBlockId(blockId));
+                    orders.sendOrder(nodeIndex, order, result -> {
+                        if (isCorrupt && result.getOutcome() == Outcome.OUTCOME_DONE) {
+                            verifiedPrefixes.add(restored.createCandidate(
+                                    nodeIndex,
+                                    result.toBuilder().setPossiblyPrefix(true).build()));
+                        } else {
+                            resultsByNode.put(nodeIndex, result);
+                        }
+                        onResult.accept(result);
+                    });
+                },
                 _ -> restored.awaitReports(() -> areReported(resultsByNode), () -> {
                     runningCount--;
-                    finishAttempt(blockId, resultsByNode);
+                    finishAttempt(blockId, resultsByNode, verifiedPrefixes);
                     startAttempts();
                 }));
     }
@@ -160,7 +175,8 @@ final class OpenBlockSealer {
                         || restored.isReported(entry.getKey(), entry.getValue().getReplica()));
     }
 
-    private void finishAttempt(long blockId, Map<Integer, OrderResult> resultsByNode) {
+    private void finishAttempt(
+            long blockId, Map<Integer, OrderResult> resultsByNode, List<SealRule.Candidate> verifiedPrefixes) {
         SealRule rule = restored.findSealRule(blockId);
         if (rule == null || !namespace.isReachable(cluster.blocks().getOwner(blockId))) {
             dropBlock(blockId);
@@ -180,7 +196,13 @@ final class OpenBlockSealer {
                 candidates.add(restored.createCandidate(entry.getKey(), result));
             }
         }
-        SealRule.Decision decision = rule.decideVersion(candidates, findUnseenReason(blockId, candidates));
+        String unseenReason = findUnseenReason(blockId, candidates);
+        SealRule.Decision decision = rule.decideVersion(candidates, unseenReason);
+        if (decision.lossRisk() != null) {
+            // A chosen prefix is salvaged once the block is sealed.
+            candidates.addAll(verifiedPrefixes);
+            decision = rule.decideVersion(candidates, unseenReason);
+        }
         if (decision.lossRisk() != null && !recovery.isLossAccepted(blockId)) {
             recovery.recordLossRisk(
                     blockId, decision.lossRisk(), decision.holders().isEmpty() ? 0 : decision.length());

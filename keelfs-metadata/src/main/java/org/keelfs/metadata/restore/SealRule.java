@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
 record SealRule(
         long committedStamp, long savedLength, long recordedLength, int memberCount, boolean prefixesAreMarked) {
     /**
-     * An intact replica.
+     * An intact replica, or the verified prefix of a corrupt one.
      *
      * @param member whether its node was in the pipeline
-     * @param possiblyPrefix whether it can be a copy of the block after a truncate or another restore, which proves only its own bytes
+     * @param possiblyPrefix whether it can be such a prefix, or a copy of the block after a truncate or another restore. It then
+     *     proves only its own bytes.
      */
     record Candidate(
             int nodeIndex, long stamp, long length, boolean finalized, boolean member, boolean possiblyPrefix) {}
@@ -100,7 +101,8 @@ record SealRule(
                 .filter(candidate ->
                         candidate.member() && !candidate.possiblyPrefix() && candidate.stamp() >= committedStamp)
                 .count();
-        if (isComplete || intactMemberCount >= Math.min(unseenReason == null ? 1 : 2, memberCount)) {
+        if ((bestWhole == null ? 0 : bestWhole.length()) >= recordedLength
+                && (isComplete || intactMemberCount >= Math.min(unseenReason == null ? 1 : 2, memberCount))) {
             return null;
         }
         // A block whose writer never reached a node looks like one whose replicas have expired.

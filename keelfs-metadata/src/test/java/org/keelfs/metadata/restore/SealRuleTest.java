@@ -112,6 +112,13 @@ class SealRuleTest {
     }
 
     @Test
+    void trustsNoShortReplicaBesideAPrefixCopyWithTheRecordedLength() {
+        List<Candidate> candidates = List.of(createMember(0, 10, 50), createPrefixOnMember(1, 10, 700));
+
+        assertThat(newBlock.decideVersion(candidates, null).lossRisk()).contains("700");
+    }
+
+    @Test
     void trustsNoUnmarkedCopyOfAnEarlierReleaseBesideALostVolume() {
         SealRule rule = new SealRule(10, 0, 100, 3, /* prefixesAreMarked= */ false);
         List<Candidate> candidates = List.of(createOther(3, 10, 700));

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;
@@ -293,6 +294,21 @@ class RestoreClosedFilesTest extends RestoreFixture {
 
         assertThat(cluster.getOrders(Order.KindCase.RESTORE_TRASH)).isEmpty();
         cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void salvagesAReplicaThatIsDamagedInALaterAppend() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        SimulatedBackup backup = createBackup();
+        appendToFile("/file", JAVA_CLIENT);
+        corruptLastByte(0, blockId);
+
+        startRestore(backup);
+        cluster.runSeconds(15);
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(60);
+
+        assertFile("/file", blockId, BLOCK_LENGTH, 1);
     }
 
     @Test

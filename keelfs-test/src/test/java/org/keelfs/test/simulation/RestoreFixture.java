@@ -1,6 +1,7 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import com.google.common.primitives.Bytes;
@@ -16,6 +17,7 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 
@@ -91,6 +93,14 @@ abstract class RestoreFixture {
         BlockVersion block = startAppend(path, clientName);
         assertThat(cluster.call(new ClientRequest.Complete(path, 0, clientName, block)))
                 .isTrue();
+    }
+
+    /** Damages a replica, and has the node detect it as its scrubber would. */
+    void corruptLastByte(int nodeIndex, long blockId) throws IOException {
+        cluster.corruptReplica(getNode(nodeIndex), blockId);
+        try (ReplicaReader reader = getStore(nodeIndex).openReader(blockId, 0)) {
+            assertThatIOException().isThrownBy(() -> reader.verifyRange(0, Long.MAX_VALUE));
+        }
     }
 
     /** Asserts that the file is closed, and starts with the first {@code length} bytes of the block on every listed node. */

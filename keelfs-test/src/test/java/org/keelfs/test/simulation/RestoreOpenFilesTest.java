@@ -266,6 +266,22 @@ class RestoreOpenFilesTest extends RestoreFixture {
     }
 
     @Test
+    void keepsTheVerifiedPrefixOfAReplicaThatIsDamagedAfterTheBackupsBytes() throws IOException {
+        OpenFile file = cluster.createFile("/open", 1, 0);
+        long blockId = file.block().blockId();
+        SimulatedBackup backup = createBackup();
+        cluster.writeReplica(getNode(0), file.block(), 1500).finalizeReplica();
+        corruptLastByte(0, blockId);
+
+        restoreBackup(backup);
+        cluster.runSeconds(15);
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(60);
+
+        assertFile("/open", blockId, 1024, 1);
+    }
+
+    @Test
     void usesNoReplicaOfASkippedIncarnation() throws IOException {
         OpenFile file = cluster.createFile("/open", 2, 0, 1);
         long blockId = file.block().blockId();
