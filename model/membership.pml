@@ -4,8 +4,8 @@
  *
  * journal.pml checks the steps of an election, and this model checks which nodes and watermarks count in one. So an election
  * is one step with any set of nodes, and epochs are unique. A log is a set of records, which an append replaces. A heartbeat
- * precedes every request. There are no timeouts (invariant I2), and no waiver. A joining node counts nowhere, so its record is
- * left out, and the node starts as admitted.
+ * precedes every request. There are no timeouts (invariant I2), and no waiver. A joining node counts in no majority, so its record
+ * is left out: it starts as admitted, and is joining in the membership before the one that lets it vote.
  *
  * One of -DREPLACE, -DSHRINK, -DGROW, -DSERVERS and -DREMOVE_SERVER selects the changes.
  * -DOLD_DISK=INDEX lets that node restart on
@@ -25,6 +25,13 @@
 #else
 #define NODE_COUNT 3
 #define VOTERS(version) 7
+#endif
+
+/* NodeLinks.getParticipants */
+#ifdef BUG_IGNORE_JOINING_NODE
+#define PARTICIPANTS(version) VOTERS(version)
+#else
+#define PARTICIPANTS(version) (COUNT(VOTERS(version)) % 2 == 0 -> VOTERS(version) | VOTERS(version + 1) : VOTERS(version))
 #endif
 
 #ifdef SERVERS
@@ -193,9 +200,9 @@ end:
 
 /* Election.isEpochRecorded. The former writer may add a third node, and form a majority with one that forgets its promise. */
 #ifdef BUG_TRUST_TWO_PROMISES
-#define NEEDS_NO_RECORD(voters) ((voters) == VOTERS(S.version))
+#define NEEDS_NO_RECORD(voters) ((voters) == PARTICIPANTS(S.version))
 #else
-#define NEEDS_NO_RECORD(voters) ((voters) == VOTERS(S.version) && COUNT(voters) != 2)
+#define NEEDS_NO_RECORD(voters) ((voters) == VOTERS(S.version) && COUNT(voters) % 2 == 1)
 #endif
 
 /* Election.isQuorum and RoleMachine.Candidate, for the promises of the set voters. */
@@ -204,7 +211,8 @@ inline elect(voters) {
     for (i : 0 .. NODE_COUNT - 1) {
         if
         :: HAS(voters, i) ->
-            best = (best == NODE_COUNT || node[i].log.last > node[best % NODE_COUNT].log.last -> i : best);
+            best = (HAS(VOTERS(version), i) && (best == NODE_COUNT || node[i].log.last > node[best % NODE_COUNT].log.last)
+                    -> i : best);
             newest = MAX(newest, node[i].version)
         :: else
         fi
@@ -215,7 +223,7 @@ inline elect(voters) {
                 -> BIT(i) : 0)
     }
     if
-    :: newest <= version && STAYS_MEMBER && (voters == VOTERS(version) || IS_MAJORITY(verified, version)) ->
+    :: newest <= version && STAYS_MEMBER && (voters == PARTICIPANTS(version) || IS_MAJORITY(verified, version)) ->
         election_count++; S.version = version; S.answers = 0;
         assert(IS_SUBSET(committed, node[best].log.records));
         assert(node[best].log.version <= S.version + 1);
@@ -261,7 +269,7 @@ end:
         select(voters : 1 .. 31);
         d_step {
             if
-            :: HAS(SERVER_SET(version), s) && IS_SUBSET(voters, VOTERS(version)) && IS_MAJORITY(voters, version) -> elect(voters)
+            :: HAS(SERVER_SET(version), s) && IS_SUBSET(voters, PARTICIPANTS(version)) && IS_MAJORITY(voters, version) -> elect(voters)
             :: else
             fi;
             voters = 0; version = 0
@@ -294,9 +302,9 @@ end:
     od
 }
 
-/* Two nodes have no minority, so the old disk comes after both have heard that a third has joined. */
+/* Two nodes have no minority, so the old disk comes after the change that lets a third vote has committed. */
 #ifdef SHRINK
-#define MAY_RESTORE_DISK (node[0].version == 2 && node[1].version == 2)
+#define MAY_RESTORE_DISK (committed_version == 2)
 #else
 #define MAY_RESTORE_DISK true
 #endif

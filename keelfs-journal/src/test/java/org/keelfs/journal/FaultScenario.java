@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.proto.ServerHealth;
 import org.keelfs.sim.SimulatedDisk;
@@ -25,6 +26,7 @@ import org.keelfs.sim.Simulation;
 final class FaultScenario {
     private static final int FAULT_COUNT = 40;
     private static final int FAULT_KIND_COUNT = 46;
+    private static final int LATE_MOUNT_KIND_COUNT = 12;
 
     private final SimulatedJournal cluster;
     private final Simulation simulation;
@@ -36,6 +38,9 @@ final class FaultScenario {
 
     /** Null while the members never change. */
     private @Nullable RandomMemberChanges memberChanges;
+
+    private int faultKindCount = FAULT_KIND_COUNT;
+    private boolean loadPaused;
 
     FaultScenario(long seed) {
         this(new SimulatedJournal(seed, seed % 4 == 0 ? 5 : 3, seed % 3 == 0 ? 3 : 2));
@@ -66,18 +71,31 @@ final class FaultScenario {
         return this;
     }
 
+    /** Runs at the newest feature version, and lets machines boot with and without their disks. */
+    FaultScenario enableLateMounts() {
+        cluster.history.enableMembership();
+        cluster.history.setFeatureVersion(FeatureVersion.NEWEST);
+        faultKindCount += LATE_MOUNT_KIND_COUNT;
+        return this;
+    }
+
     /** Runs the scenario, and returns the simulation's trace hash. */
     long run() {
         network.setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)));
         cluster.startStoppedNodes();
         generateLoad();
+        if (faultKindCount > FAULT_KIND_COUNT) {
+            // The first writer raises the feature version, without which no directory is registered.
+            cluster.awaitActiveServer();
+            cluster.runPastTimeouts();
+        }
         if (memberChanges != null) {
             memberChanges.start();
         }
         int minGapExponent = random.nextInt(1, 12);
         // Each seed draws from its own few kinds, so that rare combinations repeat.
         List<Integer> faultKinds =
-                random.ints(random.nextInt(4, 30), 0, FAULT_KIND_COUNT).boxed().toList();
+                random.ints(random.nextInt(4, 30), 0, faultKindCount).boxed().toList();
         for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
             if (random.nextInt(4) == 0) {
                 // Aims the fault at the steps of an election.
@@ -108,7 +126,7 @@ final class FaultScenario {
 
     private void generateLoad() {
         for (ModelServer server : cluster.getRunningServers()) {
-            for (int count = random.nextInt(4); count > 0 && server.isActive(); count--) {
+            for (int count = random.nextInt(4); count > 0 && server.isActive() && !loadPaused; count--) {
                 var _ = random.nextBoolean() ? cluster.startWrite(server) : server.read();
             }
             if (simulation.getSeed() % 5 < 3) {
@@ -174,8 +192,53 @@ final class FaultScenario {
             case 34 -> corruptRunningNodeBeforeElection(journalIndex);
             case 35, 36 -> stallApplyThread(random.nextInt(cluster.serverMachines.size()));
             case 37 -> node.setSendDelay(Duration.ofMillis(random.nextInt(600)));
+            case 46, 47 -> switchJournalDisk(journalIndex);
+            case 48, 49 -> cluster.switchDisk(choose(cluster.serverMachines));
+            case 50, 51, 52, 53, 54, 55, 56, 57 -> bootWithoutDisksAndReturn(journalIndex);
             default -> repartition();
         }
+    }
+
+    private void switchJournalDisk(int index) {
+        tamperWithDisk(index, () -> cluster.switchDisk(cluster.journalMachines.get(index)));
+    }
+
+    /**
+     * A server boots on its other directory while no record is written, and so does the journal node, unless it returns as a snapshot.
+     * They commit without some nodes, and return on their first directories beside only those nodes.
+     */
+    private void bootWithoutDisksAndReturn(int index) {
+        SimulatedNode machine = cluster.journalMachines.get(index);
+        List<SimulatedNode> peers = listPeers(machine);
+        SimulatedNode server = choose(cluster.serverMachines);
+        removeFaults();
+        loadPaused = true;
+        simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+        tamperedNodes.removeIf(this::hasRecovered);
+        SimulatedDisk.Snapshot oldDisk = machine.getDisk().createSnapshot();
+        if (random.nextInt(3) > 0) {
+            switchJournalDisk(index);
+        }
+        cluster.switchDisk(server);
+        cluster.startStoppedNodes();
+        simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(8, 13))));
+        peers.subList(0, peers.size() / 2).forEach(SimulatedNode::losePower);
+        cluster.serverMachines.stream().filter(other -> other != server).forEach(SimulatedNode::losePower);
+        loadPaused = false;
+        simulation.runFor(Duration.ofMillis(random.nextInt(2000)));
+        tamperedNodes.removeIf(this::hasRecovered);
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        peers.subList(peers.size() / 2, peers.size()).forEach(network::isolate);
+        tamperWithDisk(index, () -> machine.getDisk().restore(oldDisk));
+        cluster.switchDisk(server);
+        cluster.startStoppedNodes();
+        simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+    }
+
+    private List<SimulatedNode> listPeers(SimulatedNode machine) {
+        return cluster.journalMachines.stream()
+                .filter(peer -> peer != machine && isMember(cluster.journalMachines.indexOf(peer)))
+                .toList();
     }
 
     /** Plays the watchdog, which may notice the stall. */
@@ -224,9 +287,7 @@ final class FaultScenario {
     /** Leaves only the node with the old disk and the nodes that have missed its last promises and records reachable. */
     private void restoreOldDiskWithLaggingPeers(int index) {
         SimulatedNode machine = cluster.journalMachines.get(index);
-        List<SimulatedNode> peers = cluster.journalMachines.stream()
-                .filter(peer -> peer != machine && isMember(cluster.journalMachines.indexOf(peer)))
-                .toList();
+        List<SimulatedNode> peers = listPeers(machine);
         SimulatedNode server = choose(cluster.serverMachines);
         removeFaults();
         peers.subList(0, peers.size() / 2).forEach(network::isolate);

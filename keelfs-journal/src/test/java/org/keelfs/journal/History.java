@@ -50,6 +50,10 @@ final class History {
         return featureVersion;
     }
 
+    void setFeatureVersion(int featureVersion) {
+        this.featureVersion = featureVersion;
+    }
+
     /** Lets the next active server record a membership. */
     void enableMembership() {
         namespaceId = 1;

@@ -102,6 +102,50 @@ class MemberChangeTest {
         assertThat(cluster.writeRecords(1)).isPositive();
     }
 
+    /** journal-1 holds the change that lets journal-3 vote, but never hears that it is committed. */
+    @Test
+    void twoVotersWithAnOldDiskDoNotElectWithoutTheJoiningNode() {
+        removeMember(JOURNAL_NODE, 2);
+        crashJournalNodes(2);
+        cluster.startJournalNode(3);
+        ModelServer active = cluster.getServer(0);
+        cluster.changeMembers(active, changes -> cluster.planAddition(changes, JOURNAL_NODE, 3));
+        cluster.runPastTimeouts();
+        cluster.serverMachines.get(1).crash();
+        SimulatedDisk.Snapshot oldDisk =
+                cluster.journalMachines.get(0).getDisk().createSnapshot();
+        int joiningVersion = active.getMembers().getVersion();
+        cluster.changeMembers(active, changes -> cluster.planAddition(changes, JOURNAL_NODE, 3));
+        simulation.runUntil(() -> active.getMembers().getVersion() > joiningVersion);
+        crashJournalNodes(1);
+        long lastId = cluster.writeRecords(1);
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        cluster.journalMachines.get(0).getDisk().restore(oldDisk);
+
+        IntStream.range(0, 2).forEach(cluster::startJournalNode);
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        assertThat(cluster.findActiveServer()).isEmpty();
+
+        cluster.startJournalNode(3);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void twoRestartedVotersElectWithTheJoiningNodeWhileAServerIsDown() {
+        removeMember(JOURNAL_NODE, 2);
+        cluster.startJournalNode(3);
+        cluster.changeMembers(cluster.getServer(0), changes -> cluster.planAddition(changes, JOURNAL_NODE, 3));
+        cluster.runPastTimeouts();
+        long lastId = cluster.writeRecords(1);
+        simulation.getNodes().forEach(SimulatedNode::crash);
+
+        IntStream.of(0, 1, 3).forEach(cluster::startJournalNode);
+        cluster.startServer(1);
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
     /** The old disk and the node that has missed everything are a majority of the first list. */
     @Test
     void removedNodesElectNoServerFromTheirOldDisks() {

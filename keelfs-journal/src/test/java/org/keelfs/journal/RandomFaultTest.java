@@ -43,6 +43,22 @@ class RandomFaultTest {
     }
 
     @Test
+    void keepsOneHistoryAndMakesProgressWhileMachinesBootWithoutTheirDisks() {
+        long firstSeed = Long.getLong("keelfs.journal.first-seed", 1);
+        long seedCount = Long.getLong("keelfs.journal.seed-count", 70);
+        List<String> failures = LongStream.range(firstSeed, firstSeed + seedCount)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> findFailure(
+                        seed,
+                        () -> (seed % 7 == 0 ? FaultScenario.withMemberChanges(seed) : new FaultScenario(seed))
+                                .enableLateMounts()
+                                .run()))
+                .toList();
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
     void replaysSeedExactly() {
         assertThat(new FaultScenario(7).run()).isEqualTo(new FaultScenario(7).run());
     }

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,7 @@ final class SimulatedJournal {
 
     private final JournalNode[] journalNodes;
     private final ModelServer[] servers;
+    private final Map<SimulatedNode, SimulatedDisk.Snapshot> hiddenDisks = new HashMap<>();
     private long recordCount;
 
     /** Formats the journal nodes, and starts nothing. */
@@ -138,6 +140,18 @@ final class SimulatedJournal {
         IntStream.range(0, servers.length)
                 .filter(index -> !serverMachines.get(index).isRunning())
                 .forEach(this::startServer);
+    }
+
+    /** Cuts the power, and switches between the machine's disk and the directory below its mount point, which is empty at first. */
+    void switchDisk(SimulatedNode machine) {
+        machine.losePower();
+        SimulatedDisk.Snapshot hiddenDisk =
+                hiddenDisks.put(machine, machine.getDisk().createSnapshot());
+        if (hiddenDisk == null) {
+            machine.getDisk().erase();
+        } else {
+            machine.getDisk().restore(hiddenDisk);
+        }
     }
 
     ModelServer getServer(int index) {

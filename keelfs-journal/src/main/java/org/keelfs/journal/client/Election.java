@@ -35,6 +35,7 @@ final class Election {
     private static final int TIMEOUT_TICK_COUNT = 20 * Ticks.PER_LINK_TIMEOUT;
 
     private final NodeLinks links;
+    private final List<NodeLink> participants;
     private final Membership membership;
     private final long epoch;
     private final WatermarkStore watermark;
@@ -68,7 +69,8 @@ final class Election {
         this.epoch =
                 Math.max(links.getHighestPromisedEpoch(), watermark.getCurrent().getEpoch()) + 1;
         this.watermark = watermark;
-        links.getAll().stream().filter(NodeLink::isVoting).forEach(this::requestPromise);
+        this.participants = links.getParticipants();
+        participants.stream().filter(NodeLink::isVoting).forEach(this::requestPromise);
     }
 
     long getEpoch() {
@@ -117,7 +119,7 @@ final class Election {
         if (phase == Phase.LOST && watermark.isFailing() && !isEpochRecorded()) {
             return "this server cannot save its watermark, and not every journal node promised it";
         }
-        return promised.cardinality() >= links.getMajority() && !isQuorum(promised)
+        return countVoters(promised) >= links.getMajority() && !isQuorum(promised)
                 ? "the journal nodes " + promised
                         + " promised it, but one has restarted and may have an old disk. Start"
                         + " the other journal nodes or every metadata server, or see 'keelfs admin trust-journal'"
@@ -125,7 +127,7 @@ final class Election {
     }
 
     void onReport(NodeLink link) {
-        if (!links.getAll().contains(link)) {
+        if (!participants.contains(link)) {
             return;
         }
         NodeReport report = link.getReport();
@@ -158,7 +160,9 @@ final class Election {
             confirmed.set(index, promised.get(index));
         } else if (phase == Phase.PREPARING) {
             promised.set(index);
-            bestPosition = Positions.max(bestPosition, promise.getLast());
+            if (links.getAll().contains(link)) {
+                bestPosition = Positions.max(bestPosition, promise.getLast());
+            }
         } else if (!Positions.isBefore(bestPosition, promise.getLast())) {
             // A longer log has acknowledged records that are not adopted, and one old disk could complete their
             // majority.
@@ -195,7 +199,9 @@ final class Election {
             phase = Phase.LOST;
         } else if (phase == Phase.PREPARING && isQuorum(promised)) {
             phase = Phase.CONFIRMING;
-            getVoters().forEach(link -> sendPrepare(link, true));
+            participants.stream()
+                    .filter(link -> promised.get(link.getIndex()))
+                    .forEach(link -> sendPrepare(link, true));
             queryNonVoters();
             watermark.raise(epoch, Positions.ORIGIN);
         } else if (phase == Phase.CONFIRMING
@@ -210,7 +216,7 @@ final class Election {
     }
 
     private void queryNonVoters() {
-        for (NodeLink link : links.getAll()) {
+        for (NodeLink link : participants) {
             if (isReportedNonVoter(link)) {
                 queried.set(link.getIndex());
                 sendPrepare(link, true);
@@ -223,10 +229,9 @@ final class Election {
         if (tickCount <= Ticks.PER_LINK_TIMEOUT) {
             return false;
         }
-        boolean retryCanHelp =
-                links.count(NodeLink::isReachable) == links.getAll().size()
-                        || links.count(link -> link.getReport().getWatermarkEpoch() >= epoch) > 0
-                        || links.count(link -> link.getReport().getAdmitted() && !admitted.get(link.getIndex())) > 0;
+        boolean retryCanHelp = participants.stream().allMatch(NodeLink::isReachable)
+                || links.count(link -> link.getReport().getWatermarkEpoch() >= epoch) > 0
+                || links.count(link -> link.getReport().getAdmitted() && !admitted.get(link.getIndex())) > 0;
         return hasExpired() || (retryCanHelp && (!isQuorum(possibleVoters) || watermark.isFailing()));
     }
 
@@ -244,9 +249,15 @@ final class Election {
      */
     private boolean isQuorum(BitSet answered, Predicate<NodeLink> exempt) {
         int verifiedCount = links.count(link -> answered.get(link.getIndex()) && isVerified(link));
-        int awaitedCount = links.count(link -> !answered.get(link.getIndex()) && !exempt.test(link));
-        return answered.cardinality() >= links.getMajority()
+        long awaitedCount = participants.stream()
+                .filter(link -> !answered.get(link.getIndex()) && !exempt.test(link))
+                .count();
+        return countVoters(answered) >= links.getMajority()
                 && (verifiedCount >= links.getMajority() || awaitedCount == 0);
+    }
+
+    private int countVoters(BitSet nodeIndexes) {
+        return links.count(link -> nodeIndexes.get(link.getIndex()));
     }
 
     private static boolean isReportedNonVoter(NodeLink link) {
@@ -270,10 +281,10 @@ final class Election {
                         && !Positions.isBefore(bestPosition, report.getWatermark()));
     }
 
-    /** Two promises are too few: the former writer can add a third node, and form a majority with one that forgets its promise. */
+    /** An even number of promises is too few: the former writer can add a node, and form a majority with those that forget theirs. */
     private boolean isEpochRecorded() {
         int nodeCount = links.getAll().size();
-        return (promised.cardinality() + promisedLate.cardinality() == nodeCount && nodeCount != 2)
+        return (promised.cardinality() + promisedLate.cardinality() == nodeCount && nodeCount % 2 == 1)
                 || watermark.getDurable().getEpoch() >= epoch;
     }
 

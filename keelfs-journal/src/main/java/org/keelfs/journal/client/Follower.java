@@ -2,10 +2,12 @@ package org.keelfs.journal.client;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.journal.proto.Append;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeDirectoryEntry;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.protocol.LogProtocol;
@@ -17,6 +19,7 @@ final class Follower {
     private static final long MAX_IN_FLIGHT_BYTES = 8 << 20;
 
     private final NodeLink link;
+    private final NodeRegistrar registrar;
     private final long epoch;
     private final BatchWindow window;
     private final long firstRound;
@@ -35,8 +38,11 @@ final class Follower {
     /** A gap reported for an earlier round concerns batches that have been sent again since. */
     private long streamStartRound;
 
-    Follower(NodeLink link, long epoch, BatchWindow window, long firstRound, boolean trusted) {
+    private @Nullable NodeDirectoryEntry directoryEntry;
+
+    Follower(NodeLink link, NodeRegistrar registrar, long epoch, BatchWindow window, long firstRound, boolean trusted) {
         this.link = link;
+        this.registrar = registrar;
         this.epoch = epoch;
         this.window = window;
         this.firstRound = firstRound;
@@ -82,19 +88,22 @@ final class Follower {
      * Sends {@code round}, with the batches that fit if {@code withBatches}.
      *
      * <p>The node is admitted once it holds all that it can have acknowledged before, and a majority of voters has
-     * confirmed this epoch after it connected: no promise that it has forgotten can then be part of a won election.
+     * confirmed this epoch after it connected: no promise that it has forgotten can then be part of a won election. A node
+     * without a vote can be on a new directory, so a majority must also have saved that it supersedes the former one.
      */
     void sendRound(long round, boolean withBatches, long confirmedRound, Position writerCommitted) {
         if (!link.isReachable()) {
             return;
         }
+        boolean verified = confirmedRound >= firstRound && getMatchedId() >= admissionId;
+        if (verified && directoryEntry == null && registrar.needsEntry(link)) {
+            directoryEntry = registrar.registerDirectory(link, epoch, round);
+        }
         Append.Builder append = Append.newBuilder()
                 .setEpoch(epoch)
                 .setRound(round)
                 .setCommitted(writerCommitted)
-                .setAdmit(!link.getReport().getAdmitted()
-                        && confirmedRound >= firstRound
-                        && getMatchedId() >= admissionId);
+                .setAdmit(!link.getReport().getAdmitted() && verified && isDirectoryRegistered());
         if (withBatches && hasUnsentBatches()) {
             addBatches(append);
         }
@@ -122,6 +131,12 @@ final class Follower {
         if (reply.getGap() && reply.getRound() >= streamStartRound) {
             nextId = 0;
         }
+    }
+
+    private boolean isDirectoryRegistered() {
+        return directoryEntry == null
+                || link.getReport().getVoting()
+                || registrar.isSavedByMajority(link.getIndex(), directoryEntry);
     }
 
     private void startStream(long round) {

@@ -14,6 +14,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.member.MemberRegistry;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.protocol.LinkObserver;
@@ -68,7 +69,13 @@ public final class JournalWarmUp {
         Batch firstBatch = Positions.startBatch(EPOCH, Positions.ORIGIN)
                 .addRecords(ByteString.EMPTY)
                 .build();
-        QuorumWriter newWriter = new QuorumWriter(loop, links, watermark, List.of(firstBatch), links.getAll());
+        QuorumWriter newWriter = new QuorumWriter(
+                loop,
+                links,
+                watermark,
+                new NodeRegistrar(links, () -> FeatureVersion.V1),
+                List.of(firstBatch),
+                links.getAll());
         writer = newWriter;
         EpochAppender appender = new EpochAppender(loop, loop, newWriter, newWriter.getLastTransactionId());
         for (int index = 0; index < CALLER_COUNT; index++) {

@@ -9,6 +9,7 @@ import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.log.WriteQueue;
+import org.keelfs.journal.proto.DirectoryTable;
 import org.keelfs.journal.proto.HighWaterMarks;
 import org.keelfs.journal.protocol.MarkTable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class MarkStore {
     private final Duration tickInterval;
     private final Runnable failureListener;
     private HighWaterMarks savedMarks = HighWaterMarks.getDefaultInstance();
+    private DirectoryTable durableDirectories = DirectoryTable.getDefaultInstance();
     private boolean saving;
     private long savingTickCount;
     /** Confined to the worker. */
@@ -74,6 +76,17 @@ final class MarkStore {
         return tickInterval.multipliedBy(savingTickCount).compareTo(WriteQueue.STALL_TIMEOUT) >= 0;
     }
 
+    DirectoryTable getDurableDirectories() {
+        return durableDirectories;
+    }
+
+    /** Saves the table if its directories are not durable. Another server may be waiting for that. */
+    void saveDirectories() {
+        if (!marks.getDirectories().equals(durableDirectories)) {
+            save();
+        }
+    }
+
     void onTick() {
         savingTickCount = saving ? savingTickCount + 1 : 0;
     }
@@ -81,17 +94,26 @@ final class MarkStore {
     /** Starts saving the table, if it has changed and no save is running. */
     void save() {
         HighWaterMarks snapshot = marks.getMarks();
-        if (!saving && !snapshot.equals(savedMarks)) {
+        if (!saving
+                && !(snapshot.equals(savedMarks) && snapshot.getDirectories().equals(durableDirectories))) {
             saving = true;
             savedMarks = snapshot;
             worker.execute(() -> {
-                write(snapshot);
-                eventLoop.execute(() -> saving = false);
+                boolean succeeded = tryWrite(snapshot);
+                eventLoop.execute(() -> finishSave(snapshot, succeeded));
             });
         }
     }
 
-    private void write(HighWaterMarks snapshot) {
+    private void finishSave(HighWaterMarks snapshot, boolean succeeded) {
+        saving = false;
+        if (succeeded) {
+            durableDirectories = snapshot.getDirectories();
+            saveDirectories();
+        }
+    }
+
+    private boolean tryWrite(HighWaterMarks snapshot) {
         try {
             if (initialized) {
                 file.save(snapshot);
@@ -100,10 +122,12 @@ final class MarkStore {
                 file.initialize(snapshot);
                 initialized = true;
             }
+            return true;
         } catch (IOException e) {
             initialized = false;
             LOG.error("Cannot save the journal's high-water marks in {}: {}", directory, e.toString());
             eventLoop.execute(failureListener);
+            return false;
         }
     }
 }

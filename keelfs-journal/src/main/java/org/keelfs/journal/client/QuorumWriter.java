@@ -50,6 +50,7 @@ final class QuorumWriter {
     private final NodeLinks links;
     private final long epoch;
     private final WatermarkStore watermark;
+    private final NodeRegistrar registrar;
     private final BatchWindow window;
     private final NavigableMap<Integer, Follower> followers = new TreeMap<>();
     private final Queue<Gate> gates = new ArrayDeque<>();
@@ -92,11 +93,13 @@ final class QuorumWriter {
             EventLoop eventLoop,
             NodeLinks links,
             WatermarkStore watermark,
+            NodeRegistrar registrar,
             List<Batch> initialBatches,
             List<NodeLink> voters) {
         this.eventLoop = eventLoop;
         this.links = links;
         this.watermark = watermark;
+        this.registrar = registrar;
         this.epoch = initialBatches.getLast().getEpoch();
         this.committed = Positions.getPrevious(initialBatches.getFirst());
         this.window = new BatchWindow(committed);
@@ -264,7 +267,7 @@ final class QuorumWriter {
     }
 
     private void addFollower(NodeLink link, boolean trusted) {
-        followers.put(link.getIndex(), new Follower(link, epoch, window, round + 1, trusted));
+        followers.put(link.getIndex(), new Follower(link, registrar, epoch, window, round + 1, trusted));
     }
 
     private void scheduleFlush() {

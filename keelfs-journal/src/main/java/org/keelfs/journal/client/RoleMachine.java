@@ -55,6 +55,7 @@ final class RoleMachine {
     private final WatermarkStore watermark;
     private final NodeLinks links;
     private final WatermarkRebuilder rebuilder;
+    private final NodeRegistrar nodeRegistrar;
     private final LogReader reader;
     private final Map<NodeLink, LogRelay> relaysByLink = new LinkedHashMap<>();
     private final Tailer tailer;
@@ -93,7 +94,8 @@ final class RoleMachine {
         markStore = new MarkStore(
                 runtime, eventLoop, stateDirectory, marks, Ticks.getInterval(configuration), watermark::probeDisk);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
-        rebuilder = new WatermarkRebuilder(links, watermark, processId);
+        rebuilder = new WatermarkRebuilder(links, watermark, markStore, serverIndex, processId);
+        nodeRegistrar = new NodeRegistrar(links, () -> featureVersion);
         reader = new LogReader(links);
 
         tailer = new Tailer(reader, listener, members, this::advanceRole, this::handleTailingFailure);
@@ -440,6 +442,8 @@ final class RoleMachine {
         public void advance() {
             if (election.getPhase() == Election.Phase.LOST) {
                 abandonElection(election.getEpoch(), election.getFailureReason());
+            } else if (!rebuilder.isRegistered()) {
+                abandonElection(election.getEpoch(), "this server's directory is not registered");
             } else if (election.getPhase() == Election.Phase.WON && !adopting) {
                 adopting = true;
                 adoptLog(election.getBestPosition());
@@ -489,7 +493,9 @@ final class RoleMachine {
                     .addRecords(ByteString.EMPTY)
                     .build());
             handover.onEpochWon();
-            role = new Elected(new QuorumWriter(eventLoop, links, watermark, batches, election.getVoters()), batches);
+            role = new Elected(
+                    new QuorumWriter(eventLoop, links, watermark, nodeRegistrar, batches, election.getVoters()),
+                    batches);
         }
     }
 
@@ -691,6 +697,11 @@ final class RoleMachine {
             links.sendHeartbeats();
             markStore.save();
             publishStatus();
+        }
+
+        @Override
+        public void onDirectoriesChanged() {
+            markStore.saveDirectories();
         }
 
         @Override

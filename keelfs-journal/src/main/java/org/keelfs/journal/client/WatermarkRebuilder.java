@@ -15,11 +15,16 @@ import org.keelfs.journal.protocol.NodeLinks;
 final class WatermarkRebuilder {
     private final NodeLinks links;
     private final WatermarkStore watermark;
+    private final MarkStore markStore;
+    private final ServerRegistrar registrar;
     private final long processId;
 
-    WatermarkRebuilder(NodeLinks links, WatermarkStore watermark, long processId) {
+    WatermarkRebuilder(
+            NodeLinks links, WatermarkStore watermark, MarkStore markStore, int serverIndex, long processId) {
         this.links = links;
         this.watermark = watermark;
+        this.markStore = markStore;
+        this.registrar = new ServerRegistrar(links, watermark, serverIndex, processId);
         this.processId = processId;
     }
 
@@ -36,21 +41,32 @@ final class WatermarkRebuilder {
                     .distinct()
                     .forEach(health::addEchoedIds);
         }
+        if (health.getEchoedIdsCount() > 0) {
+            health.addAllSavedDirectoryIds(
+                    markStore.getDurableDirectories().getServersMap().values());
+        }
     }
 
     /** Completes the watermark if the latest reports allow it. An active server is its own live writer. */
     void onReport(boolean isActive) {
-        if (!watermark.isComplete()) {
-            boolean trustsEveryNode = isActive || isEveryNodeReachable();
+        boolean trustsEveryNode = isActive || isEveryNodeReachable();
+        registrar.onReport(trustsEveryNode || isWaived() || links.count(this::relaysEcho) > 0, isActive || isWaived());
+        if (!watermark.isComplete() && registrar.isRegistered()) {
             watermark.completeFrom(links, link -> trustsEveryNode || relaysEcho(link), processId);
         }
     }
 
     /** Returns whether the lack of a watermark keeps this server from winning an election now. */
     boolean blocksElection() {
-        return !watermark.isComplete()
-                && !isEveryNodeReachable()
-                && links.count(link -> link.getReport().getElectionWaived()) < links.getMajority();
+        return !isRegistered() || (!watermark.isComplete() && !isEveryNodeReachable() && !isWaived());
+    }
+
+    boolean isRegistered() {
+        return registrar.isRegistered();
+    }
+
+    private boolean isWaived() {
+        return links.count(link -> link.getReport().getElectionWaived()) >= links.getMajority();
     }
 
     private boolean isEveryNodeReachable() {

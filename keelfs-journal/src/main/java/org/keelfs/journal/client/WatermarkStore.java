@@ -168,6 +168,19 @@ final class WatermarkStore {
         identityVerified = true;
     }
 
+    void setDirectoryId(long directoryId) {
+        update(current.toBuilder().setDirectoryId(directoryId).build());
+    }
+
+    /** Makes the watermark incomplete, because another directory of this server can hold a later one. */
+    void invalidate() {
+        if (current.getComplete()) {
+            LOG.warn("This server has run on another directory since it last used {}; the file is rebuilt", file);
+        }
+        upperBound = null;
+        update(current.toBuilder().clearComplete().build());
+    }
+
     /** Returns whether the disk fails or hangs, so that this server can only work with every journal node. */
     boolean isFailing() {
         return lastSaveFailed || savingTickCount > SAVE_TIMEOUT_TICK_COUNT;

@@ -256,6 +256,11 @@ public final class JournalNode implements AutoCloseable {
         }
 
         @Override
+        public void onDirectoriesSaved() {
+            logService.broadcastReport();
+        }
+
+        @Override
         public void onVotingStopped() {
             logService.closeSessions();
         }

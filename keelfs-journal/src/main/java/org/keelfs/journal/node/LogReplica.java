@@ -7,12 +7,14 @@ import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.log.DamagedRange;
 import org.keelfs.journal.log.SegmentedLog;
 import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.DirectoryTable;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.HighWaterMark;
 import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.protocol.Directories;
 import org.keelfs.journal.protocol.JournalIdentities;
 import org.keelfs.journal.protocol.MarkTable;
 import org.keelfs.journal.protocol.Positions;
@@ -34,6 +36,8 @@ final class LogReplica {
 
         void onIdentityChanged();
 
+        void onDirectoriesSaved();
+
         /**
          * Promises and acknowledgements that were sent on the open connections can no longer be relied on. The connections
          * must close, because a candidate assumes that a node which lacks its vote twice on one had none in between.
@@ -53,6 +57,7 @@ final class LogReplica {
     private long durablePromisedEpoch;
     private long durableNamespaceId;
     private boolean durablyRecovering;
+    private DirectoryTable durableDirectories;
     /** The highest position that is committed in the cluster, which this log may not have reached. */
     private Position clusterCommitted;
 
@@ -79,6 +84,7 @@ final class LogReplica {
         this.savedState = storedState;
         this.durablePromisedEpoch = storedState.getPromisedEpoch();
         this.durablyRecovering = storedState.getRecovering();
+        this.durableDirectories = storedState.getMarks().getDirectories();
         this.clusterCommitted = storedState.getCommitted();
         durableNamespaceId = storedState.getNamespaceId();
         marks.setIdentity(getIdentity());
@@ -136,6 +142,10 @@ final class LogReplica {
         addProcessId(runtime, state, knownId);
         admitted = false;
         saveState();
+    }
+
+    DirectoryTable getDirectories() {
+        return marks.getDirectories();
     }
 
     long getPromisedEpoch() {
@@ -228,11 +238,13 @@ final class LogReplica {
                 .setProcessId(getProcessId())
                 .setNamespaceId(durableNamespaceId)
                 .setMarks(marks.getMarks())
+                .setDirectoryId(state.getFrameSalt())
+                .setDirectoriesSaved(getDirectories().equals(durableDirectories))
                 .setRestoreEpoch(getRestoreEpoch());
     }
 
     /**
-     * Stops voting if {@code heartbeat} proves that this disk is empty or old (invariant I11). It takes proof, because a
+     * Stops voting if {@code heartbeat} proves that this disk is empty, old or superseded (invariant I11). It takes proof, because a
      * candidate counts a node without a vote against the minority that may have lost data.
      */
     void verifyDisk(Heartbeat heartbeat) {
@@ -246,6 +258,13 @@ final class LogReplica {
         HighWaterMark mark = marks.getMark(state.getNodeIndex());
         if (Positions.isBefore(log.getLast(), mark.getCommitted()) && !state.getRecovering()) {
             startRecovery("its log ends before its high-water mark, " + Positions.format(mark.getCommitted()));
+        }
+        if (Directories.isNodeSuperseded(getDirectories(), getNodeIndex(), state.getFrameSalt())
+                && !state.getRecovering()) {
+            startRecovery("it has run on another directory since this one was last admitted");
+        }
+        if (!getDirectories().equals(savedState.getMarks().getDirectories())) {
+            saveState();
         }
         // A forgotten promise proves nothing about this disk: an earlier one may have lost it, before an admission.
         promise(mark.getPromisedEpoch());
@@ -356,7 +375,15 @@ final class LogReplica {
             savedState = snapshot;
             log.getWriteQueue().add(() -> stateFile.save(snapshot));
             durablyRecovering |= snapshot.getRecovering();
-            flush(() -> durablyRecovering = snapshot.getRecovering() || savedState.getRecovering());
+            flush(() -> finishSave(snapshot));
+        }
+    }
+
+    private void finishSave(StoredNodeState snapshot) {
+        durablyRecovering = snapshot.getRecovering() || savedState.getRecovering();
+        if (!snapshot.getMarks().getDirectories().equals(durableDirectories)) {
+            durableDirectories = snapshot.getMarks().getDirectories();
+            observer.onDirectoriesSaved();
         }
     }
 

@@ -1,11 +1,14 @@
 package org.keelfs.journal.node;
 
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.keelfs.core.member.Members;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Watermark;
+import org.keelfs.journal.protocol.Directories;
 import org.keelfs.journal.protocol.JournalIdentities;
 import org.keelfs.journal.protocol.Positions;
 import org.slf4j.Logger;
@@ -21,6 +24,10 @@ final class WatermarkCollector {
     private final LogReplica replica;
 
     private final BitSet awaitedServers = new BitSet();
+
+    /** For each server that is not awaited, the directory that its watermark came from. */
+    private final Map<Integer, Long> directoryIdsByServer = new HashMap<>();
+
     private final Watermark.Builder highestWatermark = Watermark.newBuilder();
     private Members members;
     private Position watermarkPosition = Positions.ORIGIN;
@@ -37,11 +44,13 @@ final class WatermarkCollector {
     /** Only a watermark from after a server's removal covers what that server has committed. */
     void onMembersChanged(Members newMembers) {
         members = newMembers;
+        directoryIdsByServer.clear();
         awaitedServers.clear();
         members.servers().addresses().keySet().forEach(awaitedServers::set);
     }
 
     void onHeartbeat(Heartbeat heartbeat) {
+        discardSupersededWatermarks();
         Watermark watermark = heartbeat.getWatermark();
         int serverIndex = heartbeat.getServerIndex();
         boolean sameJournal = watermark.getIdentity().equals(JournalIdentities.toStoredForm(replica.getIdentity()));
@@ -59,9 +68,11 @@ final class WatermarkCollector {
                 && sameMembers
                 && sameJournal
                 && namesThisProcess
+                && !Directories.isServerSuperseded(replica.getDirectories(), serverIndex, watermark.getDirectoryId())
                 && serverIndex >= 0
                 && awaitedServers.get(serverIndex)) {
             awaitedServers.clear(serverIndex);
+            directoryIdsByServer.put(serverIndex, watermark.getDirectoryId());
             watermarkPosition = Positions.max(watermarkPosition, watermark.getPosition());
             watermarkEpoch = Math.max(watermarkEpoch, watermark.getEpoch());
             replica.promise(watermarkEpoch);
@@ -87,6 +98,7 @@ final class WatermarkCollector {
     }
 
     void completeReport(NodeReport.Builder report) {
+        discardSupersededWatermarks();
         report.setTailRemoved(replica.hasRemovedTail() && !waived)
                 .setHighestWatermark(highestWatermark)
                 .setElectionWaived(electionWaived)
@@ -95,5 +107,13 @@ final class WatermarkCollector {
         if ((awaitedServers.isEmpty() && !replica.hasMoved()) || waived) {
             report.setWatermark(watermarkPosition).setWatermarkEpoch(watermarkEpoch);
         }
+    }
+
+    private void discardSupersededWatermarks() {
+        directoryIdsByServer.forEach((serverIndex, directoryId) -> {
+            if (Directories.isServerSuperseded(replica.getDirectories(), serverIndex, directoryId)) {
+                awaitedServers.set(serverIndex);
+            }
+        });
     }
 }

@@ -27,6 +27,9 @@ public interface LinkObserver {
     /** Called when {@link NodeLinks#getMembers} has changed. The links of removed nodes end without a further call. */
     default void onMembersChanged() {}
 
+    /** Called when {@link NodeLinks#getDirectories} has changed. */
+    default void onDirectoriesChanged() {}
+
     /** Called when the connection has closed. The next one may lead to another process, with another disk. */
     default void onDisconnected(NodeLink link) {}
 }

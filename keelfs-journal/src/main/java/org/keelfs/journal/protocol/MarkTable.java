@@ -3,13 +3,14 @@ package org.keelfs.journal.protocol;
 import java.util.Collections;
 import org.keelfs.core.member.MemberRegistry;
 import org.keelfs.core.member.proto.Membership;
+import org.keelfs.journal.proto.DirectoryTable;
 import org.keelfs.journal.proto.HighWaterMark;
 import org.keelfs.journal.proto.HighWaterMarks;
 import org.keelfs.journal.proto.JournalIdentity;
 
 /**
  * The highest known mark of each journal node (invariant I11). Tables are merged at every heartbeat, and they carry the
- * membership to the other processes and to the disk.
+ * membership and the {@link DirectoryTable} to the other processes and to the disk.
  */
 public final class MarkTable {
     private final MemberRegistry members;
@@ -30,8 +31,13 @@ public final class MarkTable {
             HighWaterMarks.Builder builder = marks.toBuilder();
             marks = (membership.getVersion() == 0 ? builder.clearMembership() : builder.setMembership(membership))
                     .build();
+            setDirectories(Directories.merge(getDirectories(), getDirectories(), members.getMembers()));
         }
         return marks;
+    }
+
+    public DirectoryTable getDirectories() {
+        return marks.getDirectories();
     }
 
     public HighWaterMark getMark(int nodeIndex) {
@@ -60,6 +66,13 @@ public final class MarkTable {
         for (int index = 0; index < Math.min(slotCount, others.getMarksCount()); index++) {
             raise(index, others.getMarks(index));
         }
+        mergeDirectories(others.getDirectories());
+    }
+
+    void mergeDirectories(DirectoryTable others) {
+        if (!others.equals(getDirectories())) {
+            setDirectories(Directories.merge(getDirectories(), others, members.getMembers()));
+        }
     }
 
     public void raise(int nodeIndex, HighWaterMark other) {
@@ -76,6 +89,12 @@ public final class MarkTable {
                                     .setPromisedEpoch(Math.max(mark.getPromisedEpoch(), other.getPromisedEpoch()))
                                     .setCommitted(Positions.max(mark.getCommitted(), other.getCommitted())))
                     .build();
+        }
+    }
+
+    private void setDirectories(DirectoryTable directories) {
+        if (!directories.equals(getDirectories())) {
+            marks = marks.toBuilder().setDirectories(directories).build();
         }
     }
 

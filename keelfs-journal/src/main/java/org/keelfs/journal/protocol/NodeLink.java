@@ -13,6 +13,7 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.journal.proto.DirectoryTable;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.LogReply;
 import org.keelfs.journal.proto.LogRequest;
@@ -77,6 +78,13 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         return isResponsive() ? Optional.of(report) : Optional.empty();
     }
 
+    /** Returns the table that the node has synced, or an empty one while it saves a change. */
+    public DirectoryTable getSavedDirectories() {
+        return getReport().getDirectoriesSaved()
+                ? getReport().getMarks().getDirectories()
+                : DirectoryTable.getDefaultInstance();
+    }
+
     public boolean hasSameNamespace() {
         return report.getNamespaceId() == links.getNamespaceId();
     }
@@ -112,8 +120,26 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
                 .build());
     }
 
-    /** Finds out whether another node refuses the process behind this link. */
+    /** Voids the promises and acknowledgements of a superseded directory. The next connection's first heartbeat ends its vote. */
+    void disconnectIfSuperseded() {
+        if (connection != null
+                && getReport().getVoting()
+                && Directories.isNodeSuperseded(links.getDirectories(), index, report.getDirectoryId())) {
+            connection.close();
+            onClosed("it runs on a superseded directory");
+        }
+    }
+
+    /** Finds out whether another node refuses the process behind this link, or a watermark that has verified it. */
     void updateRefusal() {
+        if (report.hasWatermark()
+                && Directories.hasLaterServerEntry(
+                        links.getDirectories(), report.getMarks().getDirectories())) {
+            report = report.toBuilder()
+                    .clearWatermark()
+                    .clearAllWatermarksReceived()
+                    .build();
+        }
         Long processId = report.getProcessId();
         refused = ProcessIds.isAbove(
                         ProcessIds.max(links.findHighestProcessId(index), observer.getMinProcessId(index)), processId)

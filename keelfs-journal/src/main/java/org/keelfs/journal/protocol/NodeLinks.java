@@ -14,6 +14,7 @@ import org.keelfs.core.net.Network;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.journal.proto.DirectoryTable;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.NodeReport;
@@ -92,6 +93,14 @@ public final class NodeLinks {
         return linksWithJoining;
     }
 
+    /**
+     * Returns the nodes that a rule about every node must hear from. One more voter lets an even number of voters tolerate one more
+     * old disk, and this process may have missed that change. So beside an even number they include the joining node.
+     */
+    public List<NodeLink> getParticipants() {
+        return links.size() % 2 == 0 ? linksWithJoining : links;
+    }
+
     public int getMajority() {
         return links.size() / 2 + 1;
     }
@@ -112,6 +121,22 @@ public final class NodeLinks {
         return links.stream()
                 .mapToLong(link -> ProcessIds.getEntry(link.getReport().getHighestProcessIdsList(), nodeIndex))
                 .reduce(0, ProcessIds::max);
+    }
+
+    public DirectoryTable getDirectories() {
+        return marks.getDirectories();
+    }
+
+    /** Returns whether a writer has entered a directory. That tells feature version 5 to a server that has not loaded its state. */
+    public boolean hasDirectoryTable() {
+        return marks.getMarks().hasDirectories();
+    }
+
+    /** Adds {@code entries} to the table. Every node receives them before any later request. */
+    public void registerDirectories(DirectoryTable entries) {
+        DirectoryTable previousDirectories = getDirectories();
+        marks.mergeDirectories(entries);
+        applyMarks(previousDirectories);
     }
 
     /** Sends a heartbeat before the next tick, because its contents have changed. */
@@ -188,8 +213,18 @@ public final class NodeLinks {
         if (report.getVoting()) {
             lowestVoterRestoreEpoch = Math.min(lowestVoterRestoreEpoch, restoreEpoch);
         }
+        DirectoryTable previousDirectories = getDirectories();
         marks.merge(report.getMarks());
+        applyMarks(previousDirectories);
+        linksWithJoining.forEach(NodeLink::disconnectIfSuperseded);
+    }
+
+    private void applyMarks(DirectoryTable previousDirectories) {
         linksWithJoining.forEach(NodeLink::updateRefusal);
+        if (!getDirectories().equals(previousDirectories)) {
+            sendHeartbeats();
+            observer.onDirectoriesChanged();
+        }
     }
 
     private void replaceLinks() {
