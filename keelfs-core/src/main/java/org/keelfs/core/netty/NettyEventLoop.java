@@ -1,5 +1,6 @@
 package org.keelfs.core.netty;
 
+import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.Future;
@@ -87,5 +88,10 @@ final class NettyEventLoop implements EventLoop {
 
     private static Cancellable toCancellable(Future<?> future) {
         return () -> future.cancel(false);
+    }
+
+    @Override
+    public void reportDefect(String description, RuntimeException cause) {
+        LoggerFactory.getLogger(NettyEventLoop.class).error("{}", description, cause);
     }
 }

@@ -17,6 +17,11 @@ public interface EventLoop extends Executor {
     /** Lets this loop run before the process's other threads when processors are scarce, if the system permits it. */
     default void raisePriority() {}
 
+    /** Reports a bug that has changed no durable state. A real node logs it and goes on; any other loop fails its task. */
+    default void reportDefect(String description, RuntimeException cause) {
+        throw cause;
+    }
+
     /** Throws {@link IllegalStateException} unless the caller runs on this loop. It is cheap enough for every call. */
     void assertInEventLoop();
 }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace;
 
+import org.keelfs.core.runtime.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -91,8 +92,12 @@ abstract class NamespaceFixture {
                 new StorageCluster(cluster, cluster, cluster, cluster),
                 tokens,
                 new MemoryLog(),
-                runtime.getEventLoop("apply"),
+                getApplyLoop(),
                 runtime.getClock());
+    }
+
+    EventLoop getApplyLoop() {
+        return runtime.getEventLoop("apply");
     }
 
     /** Replaces the service by one on {@code newImage}, as a failover does. */

@@ -42,7 +42,7 @@ public final class Call {
         return request;
     }
 
-    boolean isAnswered() {
+    public boolean isAnswered() {
         return answered;
     }
 

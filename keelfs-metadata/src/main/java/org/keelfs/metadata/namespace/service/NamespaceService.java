@@ -54,6 +54,7 @@ public final class NamespaceService implements AutoCloseable {
 
     private final NamespaceState state;
     private final StorageCluster cluster;
+    private final EditLog editLog;
     private final EventLoop loop;
     private final UserDirectory users;
     private final PathResolver resolver;
@@ -85,6 +86,7 @@ public final class NamespaceService implements AutoCloseable {
             Clock clock) {
         this.state = state;
         this.cluster = cluster;
+        this.editLog = editLog;
         this.loop = loop;
 
         users = new UserDirectory(configuration);
@@ -201,10 +203,11 @@ public final class NamespaceService implements AutoCloseable {
             return;
         }
         ResolvedPaths paths = call.getContext().resolvedPaths();
-        if (paths != null) {
-            paths.resolveAll(resolver::describePath);
-        }
+        long transactionId = editLog.getLastAppliedTransactionId();
         try {
+            if (paths != null) {
+                paths.resolveAll(resolver::describePath);
+            }
             switch (call.getRequest()) {
                 case Query<?> query -> {
                     delegationTokens.checkCredential(call.getContext());
@@ -217,6 +220,16 @@ public final class NamespaceService implements AutoCloseable {
             fenceOtherAttempts(
                     call, error.getKind() == ErrorKind.RETRIABLE || error.getKind() == ErrorKind.INVALID_TOKEN);
             call.fail(error);
+        } catch (RuntimeException defect) {
+            // A halt would only pass the call on to the successor. After an append, the call may be partly applied.
+            if (call.isAnswered() || editLog.getLastAppliedTransactionId() != transactionId) {
+                throw defect;
+            }
+            String requestName = call.getRequest().getClass().getSimpleName();
+            loop.reportDefect("The handler of a call " + requestName + " failed", defect);
+            fenceOtherAttempts(call, false);
+            call.fail(new ClientException(
+                    ErrorKind.IO, "The server failed in the call " + requestName + ", and changed nothing; see its log"));
         }
     }
 
