@@ -150,6 +150,10 @@ public final class ClientConfiguration {
     }
 
     private static String formatAddress(NodeAddress router, int clientPortOffset, ClientPort port) {
+        if (router.host().contains("_")) {
+            throw new ConfigurationException(ClusterSettings.METADATA_SERVERS.name() + " has the host '" + router.host()
+                    + "', but Hadoop's client cannot use a host name with an underscore");
+        }
         return router.host() + ":" + RouterSpec.getPortNumber(router.port(), clientPortOffset, port);
     }
 
@@ -179,10 +183,10 @@ public final class ClientConfiguration {
             properties.put(
                     "hadoop.rpc.protection",
                     configuration.get(KerberosSettings.RPC_PROTECTION).getHadoopName());
-            // After a handshake with a hung router, the client would sleep for up to 5 s, five times, before it tries
-            // the next.
-            properties.put("ipc.client.connect.max.retries.on.sasl", "0");
-            // Those retries would also have renewed an expired login.
+            // After a handshake with a hung router, the client sleeps for up to 5 s before each retry. It needs one
+            // retry,
+            // because only that renews an expired login once the renewal thread has ended at a failure of the KDC.
+            properties.put("ipc.client.connect.max.retries.on.sasl", "1");
             properties.put("hadoop.kerberos.keytab.login.autorenewal.enabled", "true");
         }
         return properties;

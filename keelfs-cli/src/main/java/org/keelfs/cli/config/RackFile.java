@@ -76,6 +76,11 @@ public final class RackFile {
         if (NodeKind.ofName(fields[0]) != NodeKind.STORAGE_NODE) {
             throw new IllegalArgumentException("the name is reserved for another kind of node");
         }
-        return new Entry(fields[0], NodeAddress.parse(fields[1]), rack);
+        NodeAddress address = NodeAddress.parse(fields[1]);
+        if (address.host().startsWith("[")) {
+            throw new IllegalArgumentException(
+                    "expected a host name or an IPv4 address, because Hadoop's client cannot read from an IPv6 address");
+        }
+        return new Entry(fields[0], address, rack);
     }
 }

@@ -3,6 +3,7 @@ package org.keelfs.cli.config;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_DEFAULT;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -46,6 +47,25 @@ class ClientConfigurationTest {
                         IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_DEFAULT);
         assertThat(attemptCount * client.getLong("ipc.client.connect.timeout", Integer.MAX_VALUE))
                 .isLessThanOrEqualTo(2 * client.getLong("dfs.client.socket-timeout", 0));
+    }
+
+    /** Hadoop's renewal thread ends at its first failure, and a client then logs in again only before such a retry. */
+    @Test
+    void secureClientRetriesAFailedHandshake() {
+        var client = ClientConfiguration.createHadoopConfiguration(Configuration.of(Map.of(
+                "cluster.id", "genomics",
+                "cluster.metadata-servers", "127.0.0.1:8020",
+                "security.mode", "secure",
+                "kerberos.principal", "keelfs/genomics@EXAMPLE.ORG")));
+
+        assertThat(client.getInt("ipc.client.connect.max.retries.on.sasl", 0)).isPositive();
+    }
+
+    @Test
+    void refusesAHostNameThatHadoopCannotParse() {
+        assertThatThrownBy(() -> ClientConfiguration.createHadoopConfiguration(
+                        Configuration.of(Map.of("cluster.id", "genomics", "cluster.metadata-servers", "meta_a:8020"))))
+                .hasMessageContainingAll("meta_a", "underscore");
     }
 
     @Test

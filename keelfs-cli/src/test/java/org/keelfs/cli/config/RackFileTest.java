@@ -43,6 +43,7 @@ class RackFileTest {
                 "b 127.0.0.1:9010 rack#1",
                 "b 127.0.0.1:9010 /dc1/r3/",
                 "b 127.0.0.1:9010 /dc1//r3",
+                "b [::1]:9010 r1",
                 "b 127.0.1:9010 r1"
             })
     void namesFileAndLineOfInvalidEntry(String line) {

@@ -1,6 +1,5 @@
 package org.keelfs.core.netty;
 
-import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.Future;
@@ -11,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
+import org.slf4j.LoggerFactory;
 
 /**
  * An event loop that also performs its connections' I/O, so that a message reaches its handler with no thread switch.

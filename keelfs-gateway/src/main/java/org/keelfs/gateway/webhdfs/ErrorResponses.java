@@ -4,6 +4,8 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.SecurityUtil;
+import org.apache.hadoop.security.token.SecretManager.InvalidToken;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -33,12 +35,20 @@ final class ErrorResponses {
         Map<String, String> fields = Map.of(
                 "exception", className.replaceFirst(".*[.$]", ""),
                 "javaClassName", className,
-                "message", String.valueOf(error.getMessage()));
+                "message", formatMessage(error));
         if (WebHdfsTransfers.isStatusIgnored(request)) {
             JsonResponses.sendUnterminatedValue(response, "RemoteException", fields);
             throw new IOException("the response is aborted, because its client would take the error for data", error);
         }
         JsonResponses.sendValue(response, "RemoteException", fields);
+    }
+
+    /** Hadoop's client fetches a new token only if the message has a NameNode's wording. */
+    private static String formatMessage(Exception error) {
+        String className = getClassName(error);
+        return className.equals(InvalidToken.class.getName())
+                ? SecurityUtil.FAILED_TO_GET_UGI_MSG_HEADER + " " + className + ": " + error.getMessage()
+                : String.valueOf(error.getMessage());
     }
 
     private static int getStatus(Exception error) {

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace;
 
-import org.keelfs.core.runtime.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;

@@ -21,10 +21,30 @@ import org.keelfs.metadata.api.ClientRequest;
 /** Sends random arguments to the calls of the S3 gateway and the feed, which any user can reach. A handler that throws fails the simulation. */
 class RandomMessageCallsTest extends NamespaceFixture {
     private static final int CALL_COUNT = 5000;
-    private static final List<String> DIRECTORIES = List.of("/data", "/data", "/data", "/", "/data/d", "/data/.snapshot/s", "/data/f", "");
+    private static final List<String> DIRECTORIES =
+            List.of("/data", "/data", "/data", "/", "/data/d", "/data/.snapshot/s", "/data/f", "");
     private static final List<String> TEXTS = List.of(
-            "", "f", "d", "d/", "d/g", "open", "f/x", "/", "//", "..", ".snapshot/s/f", ".s3-uploads/", "/data", "/data/f", "1", "*", "\0", "x".repeat(300), WRITER);
-    private static final List<Long> NUMBERS = List.of(0L, 1L, 2L, 3L, 4L, 5L, 6L, 1000L, 1L << 20, -1L, (long) Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
+            "",
+            "f",
+            "d",
+            "d/",
+            "d/g",
+            "open",
+            "f/x",
+            "/",
+            "//",
+            "..",
+            ".snapshot/s/f",
+            ".s3-uploads/",
+            "/data",
+            "/data/f",
+            "1",
+            "*",
+            "\0",
+            "x".repeat(300),
+            WRITER);
+    private static final List<Long> NUMBERS = List.of(
+            0L, 1L, 2L, 3L, 4L, 5L, 6L, 1000L, 1L << 20, -1L, (long) Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
 
     private SplittableRandom random;
 
@@ -49,14 +69,17 @@ class RandomMessageCallsTest extends NamespaceFixture {
         List<CompletableFuture<Object>> answers = new ArrayList<>();
         for (int count = 0; count < CALL_COUNT; count++) {
             Constructor<?> constructor = drawElement(constructors);
-            var builder = (Message.Builder) constructor.getParameterTypes()[0].getMethod("newBuilder").invoke(null);
+            var builder = (Message.Builder)
+                    constructor.getParameterTypes()[0].getMethod("newBuilder").invoke(null);
             user = drawElement(List.of(SUPERUSER, "alice"));
             answers.add(submit((ClientRequest<?>) constructor.newInstance(drawMessage(builder))));
             simulation.runFor(Duration.ofMillis(10));
         }
         simulation.runFor(Duration.ofMinutes(1));
 
-        assertThat(answers).allMatch(CompletableFuture::isDone).anyMatch(answer -> !(answer.join() instanceof ClientException));
+        assertThat(answers)
+                .allMatch(CompletableFuture::isDone)
+                .anyMatch(answer -> !(answer.join() instanceof ClientException));
         failOver();
     }
 

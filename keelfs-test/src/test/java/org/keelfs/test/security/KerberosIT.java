@@ -41,6 +41,7 @@ import org.apache.hadoop.hdfs.HAUtilClient;
 import org.apache.hadoop.hdfs.NameNodeProxiesClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.web.WebHdfsFileSystem;
 import org.apache.hadoop.security.Credentials;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.security.token.Token;
@@ -474,6 +475,10 @@ class KerberosIT {
         createRound(alice).runRound("/swebhdfs-ticket");
         createRound(openAs(holdToken(alice.getDelegationToken("alice")), configuration))
                 .runRound("/swebhdfs-token");
+
+        // The client has fetched this token by itself, and must replace it.
+        ((WebHdfsFileSystem) alice).cancelDelegationToken(((WebHdfsFileSystem) alice).getRenewToken());
+        createRound(alice).runRound("/swebhdfs-second-token");
 
         assertThat(admin.getFileStatus(new Path("/swebhdfs-token")).getOwner()).isEqualTo("alice");
     }

@@ -229,7 +229,8 @@ public final class NamespaceService implements AutoCloseable {
             loop.reportDefect("The handler of a call " + requestName + " failed", defect);
             fenceOtherAttempts(call, false);
             call.fail(new ClientException(
-                    ErrorKind.IO, "The server failed in the call " + requestName + ", and changed nothing; see its log"));
+                    ErrorKind.IO,
+                    "The server failed in the call " + requestName + ", and changed nothing; see its log"));
         }
     }
 
