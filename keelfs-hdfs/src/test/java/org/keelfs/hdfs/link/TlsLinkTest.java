@@ -34,6 +34,7 @@ import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.core.tls.LocalCertificates;
 import org.keelfs.core.tls.NodeTls;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.rpc.RpcFrames;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
@@ -123,6 +124,7 @@ class TlsLinkTest {
 
     /** Returns the standby's refusal, or the response to a call in a session that states the user admin. */
     private static String callAsAdmin(@Nullable ClusterSecret secret, LinkHello.Builder hello) throws Exception {
+        hello.setSupportedVersion(FeatureVersion.NEWEST);
         CompletableFuture<String> result = new CompletableFuture<>();
         class Endpoint extends LinkEndpoint {
             private boolean sessionOpen;

@@ -3,7 +3,6 @@ package org.keelfs.hdfs.router;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.EOFException;
@@ -148,17 +147,15 @@ class RouterTest {
                 .isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void statesConnectionIdOfEachGoCallThatCannotBeARetry(boolean finalized) throws Exception {
-        active.listener.publishPosition(finalized ? 0 : NO_POSITION);
+    @Test
+    void statesConnectionIdOfEachGoCall() throws Exception {
         Router router = startRouter(configuration, null);
         RawRpcClient client = connect(router);
         long connectionId = fetchConnectionId(client, 1);
 
         assertThat(fetchConnectionId(client, 2)).isEqualTo(connectionId).isNotZero();
         assertThat(fetchConnectionId(connect(router), 1)).isNotIn(0L, connectionId);
-        assertThat(fetchConnectionId(connect(router), 2) != 0).isEqualTo(finalized);
+        assertThat(fetchConnectionId(connect(router), 2)).isNotIn(0L, connectionId);
     }
 
     @Test

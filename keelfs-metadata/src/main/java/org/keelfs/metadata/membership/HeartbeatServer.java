@@ -155,11 +155,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private void recordPosition(Heartbeat heartbeat) {
         LogPosition position = heartbeat.getHighestPosition();
         SeenPositions seen = seenPositionsByNamespace.getOrDefault(heartbeat.getNamespaceId(), SeenPositions.NONE);
-        // A restored journal issues an epoch again, so an equal epoch does not prove that this server sent the
-        // position.
-        boolean fromThisEpoch = position.getEpochId() != 0
-                && position.getEpochId() == replyTemplate.reply().getPosition().getEpochId();
-        seenPositionsByNamespace.put(heartbeat.getNamespaceId(), seen.addPosition(position, fromThisEpoch));
+        seenPositionsByNamespace.put(heartbeat.getNamespaceId(), seen.addPosition(position));
     }
 
     private static void validateHeartbeat(Heartbeat heartbeat) {

@@ -18,8 +18,8 @@ import org.keelfs.core.report.proto.LogPosition;
  * @param overall the highest incarnation, epoch and transaction
  * @param epochIds the ids under which the nodes know the epoch of {@code overall}
  * @param changesByEpochId the last change that a node holds of each epoch; replaced only when it changes
- * @param transactionIdsByEpoch the highest transaction seen with each of the latest epochs by nodes that know no change,
- *     apart from those that this server has sent in its current epoch; replaced only when it changes
+ * @param transactionIdsByEpoch the highest transaction seen with each of the latest epochs by nodes that know no epoch id
+ *     and no change, as feature versions 1 to 3 leave them; replaced only when it changes
  */
 public record SeenPositions(
         LogPosition overall,
@@ -32,7 +32,7 @@ public record SeenPositions(
     private static final int MAX_EPOCH_COUNT = 256;
 
     /** Returns the result of adding one node's {@code position}. */
-    SeenPositions addPosition(LogPosition position, boolean isFromThisEpoch) {
+    SeenPositions addPosition(LogPosition position) {
         if (position.getIncarnation() < overall.getIncarnation()) {
             return this;
         }
@@ -41,11 +41,12 @@ public record SeenPositions(
                 ReportProtocols.mergePositions(overall, position),
                 known.addEpochId(position),
                 known.addChange(position.getLastChange()),
-                isFromThisEpoch ? known.transactionIdsByEpoch : known.addTransactionId(position));
+                known.addTransactionId(position));
     }
 
     private Map<Long, Long> addTransactionId(LogPosition position) {
-        if (position.getLastChange().getNumber() != 0
+        if (position.getEpochId() != 0
+                || position.getLastChange().getNumber() != 0
                 || position.getCommittedTransactionId()
                         <= transactionIdsByEpoch.getOrDefault(position.getEpoch(), 0L)) {
             return transactionIdsByEpoch;

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * that has to confirm the evidence first never completes.
  *
  * <p>A node's last change is compared with the log by {@link Ancestry}. An epoch that made no change is no loss, but the nodes
- * fence by its number, so this server then starts a higher one. A node that knows no change, as after a migration from feature
+ * fence by its number, so this server then starts a higher one. A node that knows no epoch id, as after a migration from feature
  * version 1 to 3, is compared by its transaction id.
  */
 public final class RollbackDetector implements AutoCloseable {

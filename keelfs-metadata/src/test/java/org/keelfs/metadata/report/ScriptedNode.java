@@ -85,12 +85,12 @@ public final class ScriptedNode {
                                         lastRefusal = reply.getRefusal();
                                         if (reply.getActive()) {
                                             namespaceId = reply.getNamespaceId();
-                                            LogPosition position = reply.getPosition();
-                                            boolean isNewEpoch = position.getEpoch() > highestPosition.getEpoch();
-                                            highestPosition = ReportProtocols.mergePositions(highestPosition, position);
-                                            if (isNewEpoch) {
+                                            highestPosition = ReportProtocols.mergePositions(
+                                                    highestPosition, reply.getPosition());
+                                            if (reply.getPosition().getEpoch() == highestPosition.getEpoch()) {
                                                 highestPosition = highestPosition.toBuilder()
-                                                        .setEpochId(position.getEpochId())
+                                                        .setEpochId(reply.getPosition()
+                                                                .getEpochId())
                                                         .build();
                                             }
                                         }
@@ -100,6 +100,11 @@ public final class ScriptedNode {
                                     public void onClosed(String reason) {}
                                 }));
         sendHeartbeats();
+    }
+
+    /** Leaves the position as a server of feature version 3 would have sent it. */
+    public void forgetEpochId() {
+        highestPosition = highestPosition.toBuilder().clearEpochId().build();
     }
 
     /** Opens a report stream that gets every later change. */

@@ -9,7 +9,7 @@ import org.keelfs.metadata.report.BlockCluster;
 import org.keelfs.metadata.report.BlockServer;
 import org.keelfs.metadata.report.ScriptedNode;
 
-/** The nodes know transaction ids but no change, as after a migration from feature version 3. */
+/** The nodes know transaction ids but no epoch id, as after a migration from feature version 3. */
 class Version3RollbackTest {
     private final BlockCluster cluster = new BlockCluster(1, 3, 3, Map.of());
     private final ScriptedNode node = cluster.nodes.get(0);
@@ -23,6 +23,7 @@ class Version3RollbackTest {
 
         BlockServer server = cluster.restartActive();
         server.changeBlocks(_ -> {});
+        node.forgetEpochId();
         node.reportTo(server);
         cluster.simulation.runFor(ofSeconds(5));
 
@@ -54,6 +55,7 @@ class Version3RollbackTest {
             server.lastTransactionIdsByEpoch.put(epoch, (long) backupLength);
         }
 
+        node.forgetEpochId();
         node.reportTo(server);
         cluster.simulation.runFor(ofSeconds(5));
 

@@ -8,6 +8,8 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.io.IOUtils;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RpcNoSuchMethodException;
 import org.keelfs.gateway.client.MergedWriteCalls;
 import org.keelfs.gateway.client.RequestRetries;
 import org.keelfs.gateway.http.ClientConnection;
@@ -44,7 +46,7 @@ public final class ObjectWriter {
 
     /**
      * Stores a small object with two calls. Returns false, with {@code payload} still readable, for a part, a directory, an empty or
-     * large object, and a user without a staging directory.
+     * large object, a user without a staging directory, and a cluster below feature version 5.
      */
     public static boolean tryWriteSmallObject(
             ObjectClient client, ClientConnection connection, CommitObjectRequest request, Payload payload)
@@ -57,7 +59,11 @@ public final class ObjectWriter {
         }
         RetryTimeouts.startShortTimeout();
         try {
-            var _ = new ObjectWriter(client, connection, request, UploadTarget.getDefaultInstance())
+            var _ = new ObjectWriter(
+                            client,
+                            connection,
+                            request,
+                            UploadTarget.newBuilder().setAcceptsOpenSource(true).build())
                     .writeFile(
                             client.getStagingPath(request.getName().getDirectory()),
                             payload,
@@ -66,6 +72,11 @@ public final class ObjectWriter {
         } catch (S3Exception e) {
             // Only the first call has this error for an upload that is not in parts.
             if (e.getError() != S3Error.NO_SUCH_UPLOAD) {
+                throw e;
+            }
+            return false;
+        } catch (RemoteException e) {
+            if (!e.getClassName().equals(RpcNoSuchMethodException.class.getName())) {
                 throw e;
             }
             return false;
@@ -99,8 +110,9 @@ public final class ObjectWriter {
         Path path = new Path(null, null, stagingDirectory + "/" + UUID.randomUUID() + ".tmp");
         RequestRetries retries = RequestRetries.CURRENT.get();
         DFSOutputStream output = null;
-        try (MergedWriteCalls calls = MergedWriteCalls.interceptCalls(path.toString())) {
-            if (stagesInOneCall) {
+        try (MergedWriteCalls calls =
+                target.getAcceptsOpenSource() ? MergedWriteCalls.interceptCalls(path.toString()) : null) {
+            if (calls != null && stagesInOneCall) {
                 client.stageObject(request, path, calls);
                 retries.markEffect();
             }
@@ -111,13 +123,11 @@ public final class ObjectWriter {
             retries.markEffect();
             RetryTimeouts.startLongTimeout();
             copyPayload(payload, output);
-            return commitObject(
-                    client,
-                    connection,
-                    createCommit(payload)
-                            .addSourceFileIds(output.getFileId())
-                            .setOpenSource(createOpenSource(calls))
-                            .build());
+            CommitObjectRequest.Builder commit = createCommit(payload).addSourceFileIds(output.getFileId());
+            if (calls != null) {
+                commit.setOpenSource(createOpenSource(calls));
+            }
+            return commitObject(client, connection, commit.build());
         } catch (IOException | RuntimeException e) {
             if (retries.mayHaveEffect()) {
                 TemporaryFiles.deleteFile(client.getFileSystem(), path);

@@ -102,7 +102,8 @@ public final class ObjectChanges {
         ResolvedPath path = resolveKey(user, name, request.getAttributes());
         checkCondition(request, path.getInode());
         checkCopiedVersion(request, path.getInode());
-        UploadTarget.Builder target = UploadTarget.newBuilder();
+        UploadTarget.Builder target =
+                UploadTarget.newBuilder().setAcceptsOpenSource(edits.isAtLeast(FeatureVersion.V5));
         if (!name.getUploadId().isEmpty()) {
             target.setUpload(objects.getAttributes(paths.resolveUpload(user, name)));
         }
@@ -113,6 +114,11 @@ public final class ObjectChanges {
     }
 
     public StagedObject stageObject(Call call, StageObject stage) throws ClientException {
+        if (!edits.isAtLeast(FeatureVersion.V5)) {
+            // The gateway then uses the separate calls, which a server of the previous release can continue.
+            throw new ClientException(
+                    ErrorKind.UPLOAD_NOT_FOUND, "stageObject needs feature version " + FeatureVersion.V5);
+        }
         String directory =
                 checkUpload(call, new CheckUpload(stage.request().getCommit())).getStagingDirectory();
         if (directory.isEmpty() || !stage.request().getPath().startsWith(directory + "/")) {
