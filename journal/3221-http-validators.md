@@ -6,7 +6,7 @@
 
 **Cause.** The tag hashed generation stamps, and a snapshot's last block has the live block's. The gateway read only the block list, which has no time.
 
-**Fix.** The tag leaves the stamps out, and rests on the truncate marker instead (3223). A download fetches the status first, so that a
+**Fix.** The tag leaves the stamps out, and rests on the truncate marker instead ([3223](3223-one-identity-for-contents.md)). A download fetches the status first, so that a
 concurrent replacement can only make the time too old. `If-Unmodified-Since` fetches it again after the open.
 
 **Cost.** One more status call for each download. Every HTTP tag changes once, with the gateway's upgrade.

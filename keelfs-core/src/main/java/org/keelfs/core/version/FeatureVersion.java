@@ -49,6 +49,15 @@ public final class FeatureVersion {
     /** A schedule's rule stores the ranges of periods that it has done. */
     public static final int SCHEDULE_HISTORY = V5;
 
+    /** A concat, a declared loss and a restore can advance a file's truncate marker, and S3 entity tags derive from that marker. */
+    public static final int CONTENT_MARKERS = V5;
+
+    /** The retained bytes include the replicas that only snapshots need, and a retained block keeps no others. */
+    public static final int SAVED_REPLICAS = V5;
+
+    /** The age of a trash checkpoint makes no event in the change feed. */
+    public static final int HIDDEN_TRASH_AGES = V5;
+
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 

@@ -15,6 +15,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.PoolIds;
 import org.keelfs.core.net.Port;
 import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.hdfs.token.TokenEnvelopes;
@@ -121,15 +122,16 @@ final class ResultEncoder {
         writeBlock(output, fieldNumber, block, block.issueToken(), poolId);
     }
 
-    /**
-     * A Java stream that opens its file again compares pool ids and block ids, but of later blocks only some. So the first block's pool
-     * id changes with each truncate. Storage nodes ignore it.
-     */
     private byte[] getPoolId(LocatedBlocks located, LocatedBlock block) {
-        return located.truncateMarker() == 0 || block.offset() != 0
-                ? poolId
-                : Bytes.concat(
-                        poolId, ("-" + Long.toHexString(located.truncateMarker())).getBytes(StandardCharsets.UTF_8));
+        if (block.offset() != 0 || !hasPoolIdSuffix(located)) {
+            return poolId;
+        }
+        String suffix = PoolIds.formatSuffix(located.truncateMarker(), located.historyId());
+        return Bytes.concat(poolId, suffix.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static boolean hasPoolIdSuffix(LocatedBlocks located) {
+        return located.truncateMarker() != 0 || located.historyId() != 0;
     }
 
     /** Copies the runs of {@code blocks} that are shared, and encodes only the others. */
@@ -140,7 +142,7 @@ final class ResultEncoder {
         int runStart = 0;
         for (int index = 0; index < blocks.size(); index++) {
             LocatedBlock block = blocks.get(index);
-            if (block != sharedList.getBlocks().get(index) || (index == 0 && located.truncateMarker() != 0)) {
+            if (block != sharedList.getBlocks().get(index) || (index == 0 && hasPoolIdSuffix(located))) {
                 output.writeRawBytes(encoding.bytes(), offsets[runStart], offsets[index]);
                 writeBlock(
                         output,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.junit.jupiter.api.Test;
+import org.keelfs.core.PoolIds;
 import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
@@ -35,12 +36,22 @@ class ResultEncoderTest {
     @Test
     void addsTheTruncateMarkerToThePoolIdOfTheFirstBlockOnly() throws IOException {
         List<LocatedBlock> blocks = List.of(createBlock(0, "far"), createBlock(1, "far"));
-        LocatedBlocks marked = new LocatedBlocks(1, 2, false, blocks, blocks.getLast(), true, null, 0xab);
+        LocatedBlocks marked = new LocatedBlocks(1, 2, false, blocks, blocks.getLast(), true, null, 0xab, 0);
 
         assertThat(decodePoolIds(marked)).containsExactly("pool-ab", "pool");
         assertThat(decodePoolIds(marked.withBlocks(blocks, new SharedBlockList(blocks))))
                 .containsExactly("pool-ab", "pool");
         assertThat(decodePoolIds(marked.withBlocks(blocks.subList(1, 2), null))).containsExactly("pool");
+    }
+
+    @Test
+    void addsTheHistoryIdToThePoolIdOfAFileWithoutAMarker() throws IOException {
+        List<LocatedBlock> blocks = List.of(createBlock(0, "far"), createBlock(1, "far"));
+        LocatedBlocks restored =
+                new LocatedBlocks(1, 2, false, blocks, blocks.getLast(), true, new SharedBlockList(blocks), 0, 2);
+
+        assertThat(decodePoolIds(restored)).containsExactly("pool@2", "pool");
+        assertThat(decodePoolIds(restored)).map(PoolIds::removeHistoryId).containsOnly("pool");
     }
 
     private List<String> decodePoolIds(LocatedBlocks blocks) throws IOException {

@@ -471,7 +471,7 @@ final class ReaderTrackerTest {
         return switch (request) {
             case GetBlockLocations _ ->
                 new LocatedBlocks(
-                        fileId, fileLength, underConstruction, List.of(block), block, true, null, truncateMarker);
+                        fileId, fileLength, underConstruction, List.of(block), block, true, null, truncateMarker, 0);
             case GetFileInfo _ ->
                 Optional.of(new FileStatus(
                         fileId,

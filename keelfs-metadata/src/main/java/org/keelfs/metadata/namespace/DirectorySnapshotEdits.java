@@ -92,7 +92,7 @@ final class DirectorySnapshotEdits {
         }
     }
 
-    /** Returns the number of blocks that were released. */
+    /** Returns the number of blocks and further rows that were visited. */
     private int reclaimCopy(int deletedId) {
         int copy = catalog.getListHead(deletedId, HeldList.SAVED_INODES);
         catalog.replaceListHead(
@@ -109,6 +109,7 @@ final class DirectorySnapshotEdits {
 
         IntSet affectedFiles = new IntLinkedOpenHashSet(0);
         int releasedCount = 0;
+        boolean affectsReplicas = !inodes.isDirectory(inode) && blockLists.affectsReplicas(copy);
         if (!inodes.isDirectory(inode)) {
             releasedCount = blockLists.releaseBlocks(copy, affectedFiles);
             if (inodes.getReplication(copy) > inodes.getReplication(inode)) {
@@ -121,6 +122,9 @@ final class DirectorySnapshotEdits {
         }
         acls.setAcl(copy, List.of());
         saved.freeCopy(copy);
+        if (affectsReplicas) {
+            releasedCount += blockLists.updateReplicas(inode);
+        }
         for (int file : affectedFiles) {
             fileBlocks.setReplication(file, inodes.getReplication(file));
             releasedCount += inodes.getBlockCount(file);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.feed.proto.ChangeEvent;
 import org.keelfs.metadata.namespace.events.ChangeFeed;
 import org.keelfs.metadata.namespace.events.WatchTree;
@@ -204,7 +205,9 @@ final class EventRecorder {
         if (edit.hasOwner()) {
             addEvent(inode, ChangeEvent.Type.SET_OWNER, event -> setOwnership(event, inode));
         }
-        if (edit.hasModificationTime() || edit.hasAccessTime()) {
+        // A negative access time is the age of a trash checkpoint, which no status shows.
+        boolean setsAge = edit.getAccessTime() < 0 && state.getFileBlocks().isAtLeast(FeatureVersion.HIDDEN_TRASH_AGES);
+        if (edit.hasModificationTime() || (edit.hasAccessTime() && !setsAge)) {
             addEvent(
                     inode,
                     ChangeEvent.Type.SET_TIMES,

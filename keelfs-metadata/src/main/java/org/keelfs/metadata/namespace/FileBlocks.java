@@ -193,6 +193,21 @@ public final class FileBlocks {
         return ClientProfile.marksFlushes(clientName);
     }
 
+    /** Returns whether the last applied record has at least {@code featureVersion}. */
+    boolean isAtLeast(int featureVersion) {
+        return blocks.getFeatureVersion().isAtLeast(featureVersion);
+    }
+
+    /** See {@link BlockTable#isOfEarlierIncarnation}. */
+    boolean isOfEarlierIncarnation(long blockId) {
+        return blocks.isOfEarlierIncarnation(blockId);
+    }
+
+    /** Returns the number of accepted restores, or a higher one. Thread-safe. */
+    public int getIncarnation() {
+        return blocks.getStampCounter().getIncarnation();
+    }
+
     long getLastStamp() {
         return blocks.getStampCounter().getLastStamp();
     }
@@ -332,6 +347,7 @@ public final class FileBlocks {
     public void setReplication(int file, int replication) {
         inodes.setReplication(file, replication);
         adoptChain(file, getFirstBlock(file), savedLists.findReplicationFloor(file));
+        savedLists.updateRetainedBytes(file);
     }
 
     /** Shortens a closed file to its first {@code blockCount} blocks. */
@@ -348,7 +364,9 @@ public final class FileBlocks {
 
     /** Deletes the first block of a discarded file, whose length no longer matters. */
     void deleteFirstBlock(int file) {
-        long nextBlockId = releaseBlock(getFirstBlock(file));
+        long blockId = getFirstBlock(file);
+        long nextBlockId = releaseBlock(blockId);
+        savedLists.lowerReplication(LongList.of(blockId));
         int lastSlot = nextBlockId == NO_BLOCK ? 0 : inodes.getLastBlockSlot(file);
         inodes.setBlocks(file, inodes.getBlockCount(file) - 1, BlockId.getSlot(nextBlockId), lastSlot);
     }
@@ -401,9 +419,12 @@ public final class FileBlocks {
             blockId = blocks.getNext(blockId);
         }
         savedLists.retainBlocks(file, keptCount, keptLength);
+        LongList releasedBlockIds = new LongArrayList(0);
         while (blockId != NO_BLOCK) {
+            releasedBlockIds.add(blockId);
             blockId = releaseBlock(blockId);
         }
+        savedLists.lowerReplication(releasedBlockIds);
         if (keptCount > 0) {
             blocks.link(lastKeptId, NO_BLOCK);
         }

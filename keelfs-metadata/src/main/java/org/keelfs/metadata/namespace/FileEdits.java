@@ -108,6 +108,7 @@ final class FileEdits {
     void close(CloseEdit edit, long timeMillis) {
         if (edit.getMayHaveDivergentReplicas()) {
             blocks.sealAtClose(edit.getInode());
+            markers.recordLoss(edit.getInode());
         }
         closeFile(edit.getInode(), edit.getLastLength(), timeMillis);
     }
@@ -126,6 +127,9 @@ final class FileEdits {
         if (edit.getPinsStamp()) {
             blocks.pinStamp(edit.getInode());
         }
+        if (edit.getPinsStamp() || edit.getLossAccepted()) {
+            markers.recordLoss(edit.getInode());
+        }
         closeFile(edit.getInode(), edit.getLastLength(), timeMillis);
     }
 
@@ -137,12 +141,12 @@ final class FileEdits {
     void truncate(TruncateEdit edit, long timeMillis) {
         int file = edit.getInode();
         if (edit.getReservedBlockId() != 0) {
-            changeFile(
+            updateUsage(
                     file,
                     () -> blocks.truncateWithCopy(
                             file, edit.getNewLength(), edit.getReservedBlockId(), toArray(edit.getMembersList())));
         } else {
-            changeFile(file, () -> blocks.truncateFile(file, edit.getNewLength()));
+            updateUsage(file, () -> blocks.truncateFile(file, edit.getNewLength()));
             if (blocks.supportsSeals()) {
                 markers.advanceMarker(file);
             }
@@ -162,6 +166,7 @@ final class FileEdits {
                 throw new IllegalArgumentException("inode " + file + " is both the target and a source of a concat");
             }
             oldUsage = oldUsage.plus(blocks.getUsage(source));
+            markers.prepareMove(source, file);
             blocks.moveBlocks(source, file);
             treeEdits.discardInode(source, timeMillis);
         }
@@ -194,8 +199,17 @@ final class FileEdits {
         treeEdits.finishClose(file);
     }
 
-    /** Runs {@code change}, and adds its effect on the file's size to the totals of the file's ancestors. */
+    /** Like {@link #updateUsage}, and advances the marker if {@code change} shortens the file. */
     private void changeFile(int file, Runnable change) {
+        long oldLength = inodes.getLength(file);
+        updateUsage(file, change);
+        if (inodes.getLength(file) < oldLength) {
+            markers.recordLoss(file);
+        }
+    }
+
+    /** Runs {@code change}, and adds its effect on the file's size to the totals of the file's ancestors. */
+    private void updateUsage(int file, Runnable change) {
         Usage before = blocks.getUsage(file);
         change.run();
         Usage delta = blocks.getUsage(file).plus(before.negate());

@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -12,8 +13,8 @@ import org.keelfs.metadata.s3.proto.ObjectAttributes;
 import org.keelfs.metadata.s3.proto.StoredObject;
 
 /**
- * Keeps the S3 attributes of an inode in a hidden extended attribute, together with a fingerprint of the inode. An ETag or a
- * checksum counts only while the fingerprint matches, so no edit of an HDFS client has to clear it.
+ * Keeps the S3 attributes of an inode in a hidden extended attribute, together with a fingerprint of the inode. An ETag, a
+ * checksum and user metadata count only while the fingerprint matches, so no edit of an HDFS client has to clear it.
  */
 public final class StoredObjects {
     private static final StoredXAttr KEY =
@@ -22,12 +23,17 @@ public final class StoredObjects {
     /** The MD5 of no bytes. */
     private static final String EMPTY_ETAG = "d41d8cd98f00b204e9800998ecf8427e";
 
+    /** Clients store digests and times of the bytes under such names. */
+    private static final String USER_METADATA_PREFIX = "x-amz-meta-";
+
     private final InodeTable inodes;
     private final FileBlocks blocks;
+    private final TruncateMarkers markers;
 
     StoredObjects(InodeTable inodes, FileBlocks blocks) {
         this.inodes = inodes;
         this.blocks = blocks;
+        this.markers = new TruncateMarkers(inodes, blocks);
     }
 
     public static boolean isHiddenAttribute(StoredXAttr attribute) {
@@ -44,24 +50,24 @@ public final class StoredObjects {
         if (inodes.isDirectory(inode)) {
             return stored.getAttributes().toBuilder().setEtag(EMPTY_ETAG).build();
         }
-        if (stored.hasAttributes()
-                && stored.getFingerprint() == hashContents(inode).asLong()) {
+        if (stored.hasAttributes() && matchesContents(stored, inode)) {
             return stored.getAttributes();
         }
         return ObjectAttributes.newBuilder()
                 .setEtag(getOpaqueETag(inode))
-                .addAllHeaders(stored.getAttributes().getHeadersList())
+                .addAllHeaders(stored.getAttributes().getHeadersList().stream()
+                        .filter(header -> !header.getName().startsWith(USER_METADATA_PREFIX))
+                        .toList())
                 .build();
     }
 
     /** Returns an ETag that changes with the bytes of {@code file}, but is no digest of them. */
     public String getOpaqueETag(int file) {
         // Clients take an ETag with a hyphen for that of a multipart upload, and do not compare it with an MD5.
-        HashCode hash = hashContents(file);
         StoredObject stored = readValue(file);
-        return !stored.getOpaqueEtag().isEmpty() && stored.getFingerprint() == hash.asLong()
+        return !stored.getOpaqueEtag().isEmpty() && matchesContents(stored, file)
                 ? stored.getOpaqueEtag()
-                : hash + "-1";
+                : hashContents(file) + "-1";
     }
 
     /** Returns the time from which {@code file} may be compacted, or 0 if it was not uploaded in small parts, or is compacted. */
@@ -105,11 +111,19 @@ public final class StoredObjects {
         writeValue(inode, stored);
     }
 
-    /**
-     * The blocks before a file's last one cannot change while that block is in the file, and the bytes at a block's id, stamp
-     * and offset never change (I6).
-     */
+    private boolean matchesContents(StoredObject stored, int file) {
+        return stored.getFingerprint() == hashContents(file).asLong()
+                || stored.getFingerprint() == hashVersion4Contents(file).asLong();
+    }
+
     private HashCode hashContents(int file) {
+        return blocks.isAtLeast(FeatureVersion.CONTENT_MARKERS)
+                ? markers.hashContents(file)
+                : hashVersion4Contents(file);
+    }
+
+    /** Returns the hash that feature version 4 stores. It changes with the last block's stamp, also if the bytes do not. */
+    private HashCode hashVersion4Contents(int file) {
         long lastBlockId = blocks.getLastBlock(file);
         return Hashing.murmur3_128()
                 .newHasher()

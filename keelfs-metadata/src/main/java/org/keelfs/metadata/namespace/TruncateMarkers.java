@@ -1,16 +1,21 @@
 package org.keelfs.metadata.namespace;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.XAttrStore;
 
 /**
- * Identifies a file's last truncate, which keeps the ids of the surviving blocks. The marker is stored in a hidden extended attribute.
- * A Java stream compares only the start of its block list reliably, so replies attach the marker to the first block.
+ * Identifies a file's contents, together with their length: while a file has one marker, it only grows. Streams, entity tags and the
+ * validity of stored S3 attributes all derive from it. It is stored in a hidden extended attribute, which a file that has only grown
+ * lacks. A Java stream compares only the start of its block list reliably, so replies attach the marker to the first block.
  *
- * <p>A truncate's record stores a negative value. Feature version 3 stores the id of the file's last block in a record before it.
+ * <p>A record that advances the marker stores a negative value. Feature version 3 stores the id of the file's last block in a record before it.
  */
 public final class TruncateMarkers {
     /** The marker of a file without a marked truncate. */
@@ -35,8 +40,61 @@ public final class TruncateMarkers {
         return XAttrStore.hasSameName(attribute, KEY);
     }
 
-    /** Returns a value that every marked truncate changes, and that appends and recoveries keep. */
+    /** Returns a value that changes whenever {@code file} loses bytes, and that appends and recoveries keep. */
     public long getMarker(int file) {
+        long marker = getStoredMarker(file);
+        return InodeTable.isView(file)
+                ? computeViewMarker(inodes.getFileId(file), marker, inodes.getLength(file))
+                : marker;
+    }
+
+    /** A rename of snapshots can put any earlier state of a file at a view's path, so a view's marker also covers its length. */
+    static long computeViewMarker(long fileId, long storedMarker, long length) {
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(fileId) + storedMarker) + length)
+                | 1;
+    }
+
+    /**
+     * Returns a hash that differs for any two contents of a live file, also if a restore has discarded one of them. Each history has its
+     * own markers and its own new blocks, and {@link #prepareMove} covers the blocks that two histories share.
+     */
+    HashCode hashContents(int file) {
+        return Hashing.murmur3_128()
+                .newHasher()
+                .putLong(inodes.getFileId(file))
+                .putLong(inodes.getLength(file))
+                .putLong(blocks.getLastBlock(file))
+                .putLong(getMarker(file))
+                .hash();
+    }
+
+    /** Call it before the blocks of {@code source} move to the end of {@code target}. */
+    void prepareMove(int source, int target) {
+        // A stream knows its file only by the first block and the marker, so that block never returns to an earlier
+        // marker.
+        long sourceMarker = inodes.getBlockCount(target) == 0 ? readValue(source) : NONE;
+        // A discarded history can have moved the same block to the same offset, behind other blocks.
+        if (sourceMarker != NONE || blocks.isOfEarlierIncarnation(blocks.getLastBlock(source))) {
+            recordDivergence(target, sourceMarker);
+        }
+    }
+
+    /** Records that {@code file} may lack bytes that a reader has seen, by another cause than a truncate. */
+    void recordLoss(int file) {
+        recordDivergence(file, NONE);
+    }
+
+    private void recordDivergence(int file, long precedingValue) {
+        if (blocks.isAtLeast(FeatureVersion.CONTENT_MARKERS) && inodes.hasXAttrReserve(getMaxAddedBytes(file))) {
+            advanceMarker(file, precedingValue);
+        }
+    }
+
+    private int getMaxAddedBytes(int file) {
+        return (inodes.countXAttrs(file) + 1) * 2 * Limits.MAX_XATTR_BYTES;
+    }
+
+    private long getStoredMarker(int file) {
         long value = readValue(file);
         // A stream that opens the file between the two records of feature version 3 must notice the second.
         return value > 0 && value == blocks.getLastBlock(file) ? -value : value;
@@ -44,9 +102,16 @@ public final class TruncateMarkers {
 
     /** Gives {@code file} a marker that it has never had. The stamp counter makes it differ from those of a discarded history too. */
     void advanceMarker(int file) {
-        long value = readValue(file);
-        long count = Math.max(value < 0 ? value & Long.MAX_VALUE : 0, blocks.getLastStamp()) + 1;
+        advanceMarker(file, NONE);
+    }
+
+    private void advanceMarker(int file, long precedingValue) {
+        long count = Longs.max(decodeCount(readValue(file)), decodeCount(precedingValue), blocks.getLastStamp()) + 1;
         inodes.updateXAttr(file, encodeValue(count | Long.MIN_VALUE), /* remove= */ false);
+    }
+
+    private static long decodeCount(long value) {
+        return value < 0 ? value & Long.MAX_VALUE : 0;
     }
 
     private long readValue(int file) {

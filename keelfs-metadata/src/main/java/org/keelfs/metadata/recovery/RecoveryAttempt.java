@@ -156,7 +156,13 @@ final class RecoveryAttempt {
 
     private void finish(RecoveryOutcome outcome) {
         cancel();
-        callback.accept(outcome);
+        callback.accept(
+                switch (outcome) {
+                    case RecoveryOutcome.Recovered(long length, int[] nodeIndexes, boolean _) ->
+                        new RecoveryOutcome.Recovered(length, nodeIndexes, isLossAccepted());
+                    case RecoveryOutcome.Empty _ -> new RecoveryOutcome.Empty(isLossAccepted());
+                    default -> outcome;
+                });
     }
 
     private void enterState(State newState) {

@@ -55,7 +55,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private boolean wasCovered;
     private Cancellable coverageTimer = () -> {};
     private @Nullable ManualSafeModeChange manualEntry;
-    private @Nullable String journaledRollbackEvidence;
+    private volatile @Nullable String journaledRollbackEvidence;
     private boolean restoring;
     private Supplier<@Nullable String> rollbackEvidenceSource = () -> null;
     private BooleanSupplier allVolumesAccounted = () -> false;
@@ -246,6 +246,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
         coverageTimer.cancel();
     }
 
+    /** Thread-safe. */
     public boolean isRollbackJournaled() {
         return journaledRollbackEvidence != null;
     }

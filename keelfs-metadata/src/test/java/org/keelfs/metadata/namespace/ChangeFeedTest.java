@@ -55,6 +55,22 @@ class ChangeFeedTest extends NamespaceFixture {
     }
 
     @Test
+    void reportsNoAgeOfATrashCheckpoint() {
+        makeDirectory("/user/root/.Trash/Current/d", 0700);
+        long position = startWatch("/user");
+
+        simulation.runFor(Duration.ofMinutes(3));
+
+        assertThat(records)
+                .anyMatch(record -> record.getNamespace().getSetAttributes().getAccessTime() < 0);
+        assertThat(readPage("/user", position).getEventsList())
+                .isNotEmpty()
+                .allMatch(event -> event.getAccessTime() >= -1)
+                .filteredOn(event -> event.getType() == ChangeEvent.Type.SET_TIMES)
+                .hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
     void reportsEachChangeBelowThePathOnce() {
         long position = startWatch("/runs");
         BlockVersion last = writeFile("/runs/x/a", BLOCK_SIZE);

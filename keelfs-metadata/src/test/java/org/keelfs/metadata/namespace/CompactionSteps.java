@@ -1,6 +1,7 @@
 package org.keelfs.metadata.namespace;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.keelfs.metadata.api.ClientRequest.CheckUpload;
 import org.keelfs.metadata.api.ClientRequest.CommitCompaction;
 import org.keelfs.metadata.api.ClientRequest.CommitObject;
@@ -17,10 +18,15 @@ import org.keelfs.metadata.s3.proto.StartUploadRequest;
 record CompactionSteps(NamespaceFixture fixture, String directory) {
     /** Uploads an object with a block for each part. */
     void uploadParts(String key, List<Integer> partLengths) {
+        uploadParts(key, partLengths, "tag");
+    }
+
+    void uploadParts(String key, List<Integer> partLengths, String etag) {
         ObjectName name =
                 ObjectName.newBuilder().setDirectory(directory).setKey(key).build();
         CommitObjectRequest.Builder commit = CommitObjectRequest.newBuilder().setName(name);
-        commit.getAttributesBuilder().setEtag("tag").addHeadersBuilder().setName("content-type");
+        commit.getAttributesBuilder().setEtag(etag).addHeadersBuilder().setName("content-type");
+        commit.getAttributesBuilder().addHeadersBuilder().setName("x-amz-meta-md5chksum");
         fixture.call(
                 new StartUpload(StartUploadRequest.newBuilder().setName(name).build()));
         String stagingDirectory = fixture.call(new CheckUpload(commit.build())).getStagingDirectory();
@@ -34,7 +40,19 @@ record CompactionSteps(NamespaceFixture fixture, String directory) {
 
     /** Takes the next job and writes its copy. */
     CommitCompaction prepareCommit() {
-        CompactionJob job = fixture.call(new FindCompaction());
+        return prepareCommit(fixture.call(new FindCompaction()));
+    }
+
+    /** Like {@link #prepareCommit()}, but skips the jobs of other files than {@code fileId}. */
+    CommitCompaction prepareCommit(long fileId) {
+        return prepareCommit(Stream.generate(() -> fixture.call(new FindCompaction()))
+                .takeWhile(CompactionJob::hasObject)
+                .filter(job -> job.getObject().getFileId() == fileId)
+                .findFirst()
+                .orElseThrow());
+    }
+
+    private CommitCompaction prepareCommit(CompactionJob job) {
         fixture.call(new StartCompaction());
         fixture.writeFile(job.getCopyPath(), job.getObject().getLength());
         return new CommitCompaction(CommitCompactionRequest.newBuilder()

@@ -53,6 +53,20 @@ class CompactionTest extends NamespaceFixture {
     }
 
     @Test
+    void postponementIsNoDifferenceBetweenSnapshots() {
+        call(new ClientRequest.AllowSnapshots("/data"));
+        call(new ClientRequest.CreateSnapshot("/data", "s"));
+        call(new ClientRequest.SetTimes(PATH, 1, 1));
+
+        getBlocks(PATH);
+
+        assertThat(records.getLast().getNamespace().hasPostponeCompaction()).isTrue();
+        assertThat(call(new ClientRequest.CompareSnapshots("/data", "s", "", false, ""))
+                        .differences())
+                .isEmpty();
+    }
+
+    @Test
     void replacesTheBlocksInOneRecordAndKeepsEverythingElse() {
         call(new SetPermission(PATH, 0600));
         List<Object> before = describeObject();

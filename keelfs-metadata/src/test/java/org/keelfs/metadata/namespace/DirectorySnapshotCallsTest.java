@@ -32,12 +32,15 @@ import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.SnapshotDifferences;
 import org.keelfs.metadata.api.SnapshotDifferences.Difference;
+import org.keelfs.metadata.namespace.proto.DirectorySnapshotEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.RenameEdit;
 import org.keelfs.metadata.namespace.read.QueryResult;
+import org.keelfs.metadata.recovery.RecoveryOutcome;
 
 /** The rules of snapshots that {@link DirectorySnapshotModelTest} does not reach: access, limits, sizes and lost bytes. */
 class DirectorySnapshotCallsTest extends NamespaceFixture {
@@ -71,7 +74,12 @@ class DirectorySnapshotCallsTest extends NamespaceFixture {
         makeDirectory("/user/root/.Trash/Current/d", 0700);
         makeDirectory("/user/other/.Trash/Current/d", 0700);
         call(new AllowSnapshots("/user/root/.Trash/Current/d"));
-        call(new CreateSnapshot("/user/root/.Trash/Current/d", "s"));
+        // An earlier release took such snapshots.
+        service.appendServerEdit(NamespaceEdit.newBuilder()
+                .setSnapshot(DirectorySnapshotEdit.newBuilder()
+                        .setKind(DirectorySnapshotEdit.Kind.CREATE)
+                        .setRoot((int) getStatus("/user/root/.Trash/Current/d").fileId())
+                        .setName("s")));
 
         simulation.runFor(Duration.ofMinutes(20));
 
@@ -191,6 +199,43 @@ class DirectorySnapshotCallsTest extends NamespaceFixture {
     }
 
     @Test
+    void countsTheReplicasThatOnlySnapshotsNeedOnce() {
+        writeFile("/r/f", 700);
+        for (String name : List.of("first", "second")) {
+            call(new ClientRequest.SetReplication("/r/f", 3));
+            call(new CreateSnapshot("/r", name + "-high"));
+            call(new ClientRequest.SetReplication("/r/f", 1));
+            call(new CreateSnapshot("/r", name + "-low"));
+            assertThat(getSpaceConsumed()).isEqualTo(3 * 700);
+        }
+        call(new Delete("/r/f", false));
+        call(new DeleteSnapshot("/r", "second-high"));
+        assertThat(getSpaceConsumed()).isEqualTo(3 * 700);
+
+        call(new DeleteSnapshot("/r", "first-high"));
+
+        assertThat(getSpaceConsumed()).isEqualTo(700);
+    }
+
+    @Test
+    void truncatedBlockKeepsOnlyTheReplicasOfItsSnapshots() {
+        BlockVersion block = writeFile("/r/f", 700);
+        for (int replication = 1; replication <= 2; replication++) {
+            call(new ClientRequest.SetReplication("/r/f", replication));
+            call(new CreateSnapshot("/r", "s" + replication));
+        }
+        call(new ClientRequest.SetReplication("/r/f", 5));
+
+        call(new ClientRequest.Truncate("/r/f", 0, WRITER));
+        assertThat(image.blocks().getReplication(block.blockId())).isEqualTo(2);
+        assertThat(getSpaceConsumed()).isEqualTo(2 * 700);
+
+        call(new DeleteSnapshot("/r", "s2"));
+        assertThat(getSpaceConsumed()).isEqualTo(700);
+        assertThat(image.blocks().getReplication(block.blockId())).isOne();
+    }
+
+    @Test
     void appendNeverReplacesBytesThatASnapshotHasLost() {
         BlockVersion block = startFile("/r/f");
         call(new ClientRequest.Fsync("/r/f", 0, WRITER, 700));
@@ -208,7 +253,9 @@ class DirectorySnapshotCallsTest extends NamespaceFixture {
         BlockVersion block = startFile("/r/f");
         call(new ClientRequest.Fsync("/r/f", 0, WRITER, 700));
         call(new CreateSnapshot("/r", "s"));
-        call(new ClientRequest.AbandonBlock("/r/f", 0, WRITER, block));
+        assertRefused(ErrorKind.IO, new ClientRequest.AbandonBlock("/r/f", 0, WRITER, block));
+        call(new ClientRequest.RecoverLease("/r/f", "other"));
+        cluster.recoveries.remove().callback().accept(new RecoveryOutcome.Empty(true));
         writeFile("/other", 700);
 
         LocatedBlocks located = call(new GetFileInfo("/r/.snapshot/s/f", true, false))
@@ -355,6 +402,11 @@ class DirectorySnapshotCallsTest extends NamespaceFixture {
 
     private void makeDirectories(String pathPrefix, int count) {
         IntStream.range(0, count).forEach(index -> makeDirectory(pathPrefix + index, 0755));
+    }
+
+    private long getSpaceConsumed() {
+        awaitReclamation();
+        return call(new ClientRequest.GetContentSummary("/r")).spaceConsumed();
     }
 
     private void awaitReclamation() {

@@ -363,6 +363,18 @@ class DirectorySnapshotModelTest extends NamespaceFixture {
         }
         assertThat(call(new ClientRequest.GetContentSummary("/")).retainedBytes())
                 .isGreaterThanOrEqualTo(neededIds.size());
+        Map<Long, Long> replicaBytesByBlockId = new TreeMap<>();
+        for (Node node : nodes) {
+            int replication = node.status().replication();
+            for (Block block : node.blocks()) {
+                replicaBytesByBlockId.merge(block.blockId(), block.length() * replication, Math::max);
+            }
+        }
+        long storedBytes = replicaBytesByBlockId.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        assertThat(call(new ClientRequest.GetContentSummary("/")).spaceConsumed())
+                .isGreaterThanOrEqualTo(storedBytes);
     }
 
     /** Also closes the open files that only snapshots have. */
@@ -431,6 +443,9 @@ class DirectorySnapshotModelTest extends NamespaceFixture {
             truncateMarker = call(new ClientRequest.GetFileInfo(path, false, false, true))
                     .orElseThrow()
                     .truncateMarker();
+            if (!path.contains("/.snapshot/")) {
+                truncateMarker = TruncateMarkers.computeViewMarker(status.fileId(), truncateMarker, status.length());
+            }
             for (LocatedBlock block : call(new ClientRequest.GetFileInfo(path, true, false))
                     .orElseThrow()
                     .locations()

@@ -38,6 +38,7 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     final List<Long> cancelledBlockIds = new ArrayList<>();
     int[] lastExcludedNodes = {};
     boolean safeMode;
+    boolean rollbackPending;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
     int writableNodeCount;
@@ -45,6 +46,11 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
     int[] defaultNodes = {0, 1, 2};
+
+    @Override
+    public boolean isRollbackPending() {
+        return rollbackPending;
+    }
 
     @Override
     public String findSafeModeReason() {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.AllowSnapshots;
 import org.keelfs.metadata.api.ClientRequest.CreateSnapshot;
 import org.keelfs.metadata.api.ClientRequest.Delete;
@@ -48,6 +49,32 @@ class SnapshotSchedulerTest extends NamespaceFixture {
                         "auto-5m-19700101T000500Z",
                         "auto-5m-19700101T001000Z");
         assertThat(listCreatedNames()).hasSize(12 + 3).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void takesNoSnapshotInTheTrashSoThatItExpires() {
+        makeDirectory("/user/root/.Trash/Current", 0700);
+        call(createSchedule("1m:1m"));
+        call(new ClientRequest.Rename2("/runs", "/user/root/.Trash/Current/runs", false, true));
+        assertRefused(ErrorKind.SNAPSHOT, new CreateSnapshot("/user/root/.Trash/Current/runs", "s"));
+
+        runPeriods(20);
+
+        assertThat(listCreatedNames()).isEmpty();
+        assertThat(listDirectory("/user/root/.Trash")).isEmpty();
+    }
+
+    @Test
+    void continuesAfterAReturnFromTheTrash() {
+        makeDirectory("/user/root/.Trash/kept", 0700);
+        call(createSchedule("1m:1m"));
+        call(new ClientRequest.Rename2("/runs", "/user/root/.Trash/kept/runs", false, true));
+        runPeriods(2);
+        call(new ClientRequest.Rename2("/user/root/.Trash/kept/runs", "/runs", false, false));
+
+        runPeriods(0);
+
+        assertThat(listSnapshots("/runs")).containsExactly("auto-1m-19700101T000200Z");
     }
 
     @Test

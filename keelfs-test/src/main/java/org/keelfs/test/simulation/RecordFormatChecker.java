@@ -23,6 +23,7 @@ final class RecordFormatChecker {
         return record.getFeatureVersion() >= FeatureVersion.V5
                 || edit.getCommitObject().getInheritsAccess()
                 || edit.getCommitObject().getRemovedPermission() != 0
+                || edit.getFinishRecovery().getLossAccepted()
                 || edit.getMarkDirectory().getHashesValues()
                 || edit.getUpdateWatches().getWatchesList().stream().anyMatch(watch -> watch.getIdleMillis() != 0)
                 || edit.getSetSchedule().getRulesList().stream().anyMatch(rule -> rule.getDoneRangesCount() > 0);

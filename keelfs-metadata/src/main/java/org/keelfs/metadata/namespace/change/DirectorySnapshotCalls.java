@@ -28,6 +28,7 @@ import org.keelfs.metadata.namespace.proto.DirectorySnapshotEdit;
 import org.keelfs.metadata.namespace.proto.DirectorySnapshotEdit.Kind;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshot;
+import org.keelfs.metadata.namespace.snapshot.DirectorySnapshotState;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
@@ -39,6 +40,7 @@ public final class DirectorySnapshotCalls {
             DateTimeFormatter.ofPattern("'s'uuuuMMdd-HHmmss.SSS").withZone(ZoneOffset.UTC);
 
     private final DirectoryTree tree;
+    private final DirectorySnapshotState snapshotState;
     private final DirectorySnapshots snapshots;
     private final PathResolver resolver;
     private final Permissions permissions;
@@ -47,7 +49,8 @@ public final class DirectorySnapshotCalls {
 
     public DirectorySnapshotCalls(CallSupport support, Clock clock) {
         this.tree = support.state().getTree();
-        this.snapshots = support.state().getSnapshots().getCatalog();
+        this.snapshotState = support.state().getSnapshots();
+        this.snapshots = snapshotState.getCatalog();
         this.resolver = support.resolver();
         this.permissions = support.permissions();
         this.edits = support.edits();
@@ -134,6 +137,14 @@ public final class DirectorySnapshotCalls {
     public NamespaceEdit.Builder planCreate(int root, String name, long creationMillis) throws ClientException {
         checkName(name);
         checkUnused(root, name);
+        if (TrashEmptier.isRemoved(tree, root)) {
+            throw new ClientException(
+                    ErrorKind.SNAPSHOT,
+                    "Directory " + tree.getPath(root) + " is in a trash; move it out before you take a snapshot");
+        }
+        if (!snapshotState.hasCapacity()) {
+            throw new ClientException(ErrorKind.SNAPSHOT, "The tables of snapshots are full; delete snapshots");
+        }
         checkCount(
                 "snapshots of one directory",
                 snapshots.getSnapshots(root).size(),

@@ -16,6 +16,7 @@ import org.keelfs.metadata.namespace.call.ServingClock;
 import org.keelfs.metadata.namespace.proto.DeleteEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
+import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class TrashEmptier {
 
     private final DirectoryTree tree;
     private final InodeTable inodes;
+    private final DirectorySnapshots snapshots;
     private final EditWriter edits;
     private final TrashCheckpoints checkpoints;
     private final ServingClock servingClock;
@@ -90,6 +92,7 @@ public final class TrashEmptier {
     public TrashEmptier(CallSupport support, Clock clock) {
         this.tree = support.state().getTree();
         this.inodes = tree.getInodes();
+        this.snapshots = support.state().getSnapshots().getCatalog();
         this.edits = support.edits();
         servingClock = support.servingClock();
         checkpoints = new TrashCheckpoints(support);
@@ -113,6 +116,14 @@ public final class TrashEmptier {
                 ? tree.findChild(directory, TRASH_NAME.getBytes(UTF_8), 0, TRASH_NAME.length()) != 0
                 : TRASH_PATH.matcher(targetPath).matches()
                         && !TRASH_PATH.matcher(tree.getPath(directory)).matches();
+    }
+
+    /** Returns whether {@code directory} is in a trash, whose expiry a snapshot of it would stop. */
+    public static boolean isRemoved(DirectoryTree tree, int directory) {
+        return directory != DirectoryTree.ROOT
+                && TRASH_PATH
+                        .matcher(tree.getPath(tree.getInodes().getParent(directory)))
+                        .matches();
     }
 
     /** Does a bounded amount of work. Call it every second outside safe mode. */
@@ -175,15 +186,27 @@ public final class TrashEmptier {
             } else if (ageMillis - INITIAL_AGE_MILLIS <= retentionMillis) {
                 setAge(checkpoint, ageMillis);
             } else {
-                LOG.info(
-                        "Deleting the expired trash checkpoint {}",
-                        TextFormat.escapeBytes(ByteString.copyFromUtf8(tree.getPath(checkpoint))));
-                edits.appendServerEdit(NamespaceEdit.newBuilder()
-                        .setDelete(DeleteEdit.newBuilder().setInode(checkpoint)));
+                deleteCheckpoint(checkpoint);
                 deleteCount++;
             }
         }
         return deleteCount;
+    }
+
+    private void deleteCheckpoint(int checkpoint) {
+        // Only an earlier release took snapshots in a trash.
+        int root = snapshots.findRootWithSnapshots(checkpoint);
+        if (root != 0) {
+            LOG.warn("An expired trash checkpoint stays until the snapshots of {} are deleted", escapePath(root));
+            return;
+        }
+        LOG.info("Deleting the expired trash checkpoint {}", escapePath(checkpoint));
+        edits.appendServerEdit(
+                NamespaceEdit.newBuilder().setDelete(DeleteEdit.newBuilder().setInode(checkpoint)));
+    }
+
+    private String escapePath(int inode) {
+        return TextFormat.escapeBytes(ByteString.copyFromUtf8(tree.getPath(inode)));
     }
 
     private void setAge(int checkpoint, long ageMillis) {

@@ -28,6 +28,11 @@ public record LiveReplicaQueries(
     }
 
     @Override
+    public boolean isRollbackPending() {
+        return safeMode.isRollbackJournaled();
+    }
+
+    @Override
     public boolean hasUnaccountedVolume() {
         return accounting.hasUnaccountedVolume();
     }

@@ -12,6 +12,9 @@ public interface ReplicaQueries {
     @Nullable
     String findSafeModeReason();
 
+    /** Returns whether the log is known to be rolled back, and no operator has accepted that yet. Thread-safe. */
+    boolean isRollbackPending();
+
     /** Returns whether a volume may hold replicas that this server has not heard of (I8). */
     boolean hasUnaccountedVolume();
 

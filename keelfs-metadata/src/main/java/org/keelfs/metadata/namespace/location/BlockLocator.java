@@ -214,7 +214,13 @@ public final class BlockLocator {
                 lastBlock,
                 !lastBlockOpen,
                 null,
-                markers.getMarker(file));
+                markers.getMarker(file),
+                getHistoryId());
+    }
+
+    /** See {@link LocatedBlocks#historyId}. Restored files are readable before the next incarnation starts. */
+    int getHistoryId() {
+        return 2 * blocks.getIncarnation() + (cluster.replicas().isRollbackPending() ? 1 : 0);
     }
 
     /** A file in a snapshot is closed, and its tokens end where it does, even if the live file has since added to its last block. */
@@ -242,7 +248,8 @@ public final class BlockLocator {
                         allBlocks.getLast(), length - allBlocks.getLast().length())),
                 true,
                 null,
-                markers.getMarker(view));
+                markers.getMarker(view),
+                getHistoryId());
     }
 
     private static List<BlockPosition> selectRange(List<BlockVersion> allBlocks, long offset, long endOffset) {

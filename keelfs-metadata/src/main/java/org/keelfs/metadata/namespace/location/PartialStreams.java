@@ -3,6 +3,7 @@ package org.keelfs.metadata.namespace.location;
 import static org.keelfs.metadata.namespace.PartialOpenTable.NO_VERSION;
 
 import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -120,13 +121,13 @@ public final class PartialStreams {
                 null);
     }
 
-    /** Returns a positive hash of what a stream's comparison sees. A truncate changes it, and an append keeps it. */
+    /** Returns a positive hash of what a stream's comparison sees. A truncate or a restore changes it, and an append keeps it. */
     private long computeVersion(int file) {
         long hash = Hashing.murmur3_128()
                 .newHasher()
                 .putLong(inodes.getFileId(file))
                 .putLong(inodes.getBlockCount(file) == 0 ? 0 : blocks.getFirstBlock(file))
-                .putLong(markers.getMarker(file))
+                .putLong(markers.getMarker(file) + HashCommon.murmurHash3((long) locations.getHistoryId()))
                 .hash()
                 .asLong();
         return hash >>> 1 | 1;

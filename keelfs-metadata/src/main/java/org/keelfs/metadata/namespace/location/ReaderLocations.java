@@ -69,6 +69,11 @@ public final class ReaderLocations {
                 || (request.purpose() == Purpose.UNKNOWN && request.tenBlocksLong() && state.isFormattedAtVersion1());
     }
 
+    /** See {@link LocatedBlocks#historyId}. */
+    int getHistoryId() {
+        return locator.getHistoryId();
+    }
+
     /** Answers a request that {@link PartialStreams} has granted, or does not track. */
     public LocatedBlocks locateBlocks(int file, GetBlockLocations request, CallContext context) throws ClientException {
         boolean fromHadoop = context.profile().usesHadoopLibrary() && request.purpose() != Purpose.WHOLE_READ;

@@ -17,6 +17,7 @@ import org.keelfs.metadata.api.SnapshotDifferences.Difference;
 import org.keelfs.metadata.api.SnapshotDifferences.Kind;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.StagingGuard;
+import org.keelfs.metadata.namespace.StoredObjects;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
@@ -220,7 +221,7 @@ final class SnapshotComparison {
         }
     }
 
-    /** As in HDFS, times do not count. A truncate changes a hidden extended attribute. */
+    /** As in HDFS, times do not count. Nor does what the server stores for S3, but the hidden truncate marker does. */
     private boolean hasSameAttributes(int first, int second) {
         return inodes.getPermission(first) == inodes.getPermission(second)
                 && inodes.getOwnershipId(first) == inodes.getOwnershipId(second)
@@ -228,7 +229,7 @@ final class SnapshotComparison {
                 && (inodes.isDirectory(first)
                         || (inodes.getLength(first) == inodes.getLength(second)
                                 && inodes.getReplication(first) == inodes.getReplication(second)))
-                && inodes.hasSameXAttrs(first, second);
+                && inodes.hasSameXAttrs(first, second, StoredObjects::isHiddenAttribute);
     }
 
     private Level enterDirectory(int directory, String path) throws ClientException {

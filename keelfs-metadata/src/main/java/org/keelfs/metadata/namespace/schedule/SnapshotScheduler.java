@@ -16,6 +16,7 @@ import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.DirectorySnapshotCalls;
+import org.keelfs.metadata.namespace.change.TrashEmptier;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshot;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots;
@@ -147,6 +148,9 @@ public final class SnapshotScheduler {
             if (rule.hasDonePeriodStart() && rule.getDonePeriodStart() == periodStart) {
                 continue;
             }
+            if (TrashEmptier.isRemoved(tree, root)) {
+                return pauseSchedule(root);
+            }
             boolean isDone = ScheduleRules.isDone(rule, periodStart);
             String error = isDone ? "" : takeSnapshot(root, ScheduleRules.formatName(rule, periodStart), nowMillis);
             if (!expireSnapshots(root, rule, periodStart, !error.isEmpty())) {
@@ -166,6 +170,20 @@ public final class SnapshotScheduler {
             }
         }
         return true;
+    }
+
+    /**
+     * Takes no snapshot in a trash, and deletes those that an earlier release has scheduled there, because they stop its expiry. Returns
+     * false if the slice has ended before the last deletion.
+     */
+    private boolean pauseSchedule(int root) {
+        errorsByFileId.remove(tree.getInodes().getFileId(root));
+        List<DirectorySnapshot> expired = snapshots.getSnapshots(root).stream()
+                .filter(DirectorySnapshot::scheduled)
+                .limit(SLICE_COST / EDIT_COST)
+                .toList();
+        expired.forEach(snapshot -> appendEdit(DirectorySnapshotCalls.planDelete(snapshot)));
+        return expired.size() < SLICE_COST / EDIT_COST;
     }
 
     /** Returns an error, or an empty text if {@code root} has a snapshot {@code name} now. */

@@ -23,6 +23,7 @@ public final class DirectorySnapshotState {
     private final InodeHistory history;
     private final RetainedEntries entries;
     private final RetainedBlocks retainedBlocks;
+    private final SavedReplicas savedReplicas;
     private final SavedBlockLists blockLists;
     private final SnapshotTrees trees;
     private final List<RowAllocator> allocators;
@@ -34,7 +35,8 @@ public final class DirectorySnapshotState {
         history = new InodeHistory(memory, inodes, catalog);
         entries = new RetainedEntries(memory, names);
         retainedBlocks = new RetainedBlocks(memory, blocks.getUndoLog());
-        blockLists = new SavedBlockLists(inodes, blocks, catalog, history, retainedBlocks);
+        savedReplicas = new SavedReplicas(memory, inodes, blocks, catalog, retainedBlocks);
+        blockLists = new SavedBlockLists(inodes, blocks, catalog, history, retainedBlocks, savedReplicas);
         trees = new SnapshotTrees(tree, catalog, history, entries);
         allocators = List.of(
                 names.getAllocator(),
@@ -99,6 +101,7 @@ public final class DirectorySnapshotState {
         List<RowTable> tables = new ArrayList<>(List.of(catalog.getTable(), names.getTable(), entries.getTable()));
         tables.addAll(history.getTables());
         tables.addAll(retainedBlocks.getTables());
+        tables.add(savedReplicas.getTable());
         return tables;
     }
 

@@ -62,6 +62,11 @@ final class RetainedBlocks {
         return index.isEmpty() ? 0 : skipOtherBlocks(index.getFirstCandidate(hashBlockId(blockId)), blockId);
     }
 
+    /** Returns another row of the block of {@code row}, in the order that {@link #findRow} starts, or 0. */
+    int findNextRow(int row) {
+        return skipOtherBlocks(index.getNextCandidate(row), getBlockId(row));
+    }
+
     long getBlockId(int row) {
         return rows.getLong(row, BLOCK_ID);
     }
@@ -101,7 +106,7 @@ final class RetainedBlocks {
 
     /** Records that the live file has cut the block to {@code length}, or has released it if that is 0. */
     void lowerLiveLength(long blockId, long length) {
-        for (int row = findRow(blockId); row != 0; row = skipOtherBlocks(index.getNextCandidate(row), blockId)) {
+        for (int row = findRow(blockId); row != 0; row = findNextRow(row)) {
             rows.putLong(row, LIVE_LENGTH, length);
             rows.putInt(row, CUT, length == 0 ? 0 : 1);
         }

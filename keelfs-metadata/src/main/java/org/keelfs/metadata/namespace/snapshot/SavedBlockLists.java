@@ -9,6 +9,8 @@ import static org.keelfs.metadata.namespace.tree.SavedInodes.Field.SHARED_BLOCK_
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.metadata.api.BlockVersion;
@@ -33,13 +35,16 @@ public final class SavedBlockLists {
     private final DirectorySnapshots snapshots;
     private final InodeHistory history;
     private final RetainedBlocks retained;
+    private final SavedReplicas replicas;
 
     SavedBlockLists(
             InodeTable inodes,
             BlockTable blocks,
             DirectorySnapshots snapshots,
             InodeHistory history,
-            RetainedBlocks retained) {
+            RetainedBlocks retained,
+            SavedReplicas replicas) {
+        this.replicas = replicas;
         this.inodes = inodes;
         this.saved = inodes.getSavedInodes();
         this.blocks = blocks;
@@ -81,11 +86,50 @@ public final class SavedBlockLists {
         return Math.max(endsEmpty ? count - 1 : count, newest == 0 ? 0 : saved.getField(newest, SHARED_BLOCK_COUNT));
     }
 
-    /** Returns the bytes of all replicas that {@code copy} has and the next newer state of its file lacks. */
+    /** Returns the bytes of all replicas that {@code copy} has and the newer states of its file lack. */
     public long getRetainedBytes(int copy) {
         return inodes.isDirectory(copy)
                 ? 0
-                : (inodes.getLength(copy) - saved.getSharedLength(copy)) * inodes.getReplication(copy);
+                : (inodes.getLength(copy) - saved.getSharedLength(copy)) * inodes.getReplication(copy)
+                        + replicas.getExcessBytes(copy);
+    }
+
+    /** Call it after the replication of {@code file} has changed. */
+    public void updateRetainedBytes(int file) {
+        replicas.updateExcessBytes(findNewestCopy(file));
+    }
+
+    /** Call it after {@code blockIds} have left their live file. */
+    public void lowerReplication(LongList blockIds) {
+        replicas.lowerReplication(blockIds);
+    }
+
+    /** Returns whether the other copies of a file need {@link #updateReplicas} after the release of {@code copy}. */
+    public boolean affectsReplicas(int copy) {
+        int older = saved.getField(copy, OLDER);
+        int newer = saved.getField(copy, NEWER);
+        return (older != 0
+                        && (inodes.getReplication(older) != inodes.getReplication(copy)
+                                || replicas.getExcessBytes(copy) != 0))
+                || (newer != 0 && inodes.getReplication(newer) < inodes.getReplication(copy));
+    }
+
+    /** Recomputes the retained bytes of the copies of {@code file}, and the replication of their blocks. Returns the number of rows read. */
+    public int updateReplicas(int file) {
+        if (!replicas.isEnabled()) {
+            return 0;
+        }
+        updateRetainedBytes(file);
+        LongList blockIds = new LongArrayList();
+        int copyCount = 0;
+        for (int copy = findNewestCopy(file); copy != 0; copy = saved.getField(copy, OLDER), copyCount++) {
+            for (int row = saved.getField(copy, FIRST_RETAINED_BLOCK); row != 0; row = retained.getNext(row)) {
+                blockIds.add(retained.getBlockId(row));
+            }
+        }
+        // From the oldest copy on, so that each one's search ends at its predecessor.
+        replicas.lowerReplication(new LongArrayList(blockIds.reversed()));
+        return copyCount + blockIds.size();
     }
 
     public ReplicationFloor findReplicationFloor(int file) {
@@ -121,6 +165,9 @@ public final class SavedBlockLists {
             return;
         }
         lowerSharedLength(copy, newLength);
+        if (inodes.getReplication(copy) != inodes.getReplication(file)) {
+            replicas.updateExcessBytes(copy);
+        }
         int sharedCount = saved.getField(copy, SHARED_BLOCK_COUNT);
         if (sharedCount <= keptCount) {
             return;
@@ -164,17 +211,19 @@ public final class SavedBlockLists {
      * @param affectedFiles gets the live files with a block that may need fewer replicas now
      */
     public int releaseBlocks(int copy, IntSet affectedFiles) {
+        replicas.clearExcessBytes(copy);
         int older = saved.getField(copy, OLDER);
         int sharedCount = saved.getField(copy, SHARED_BLOCK_COUNT);
         int inheritedCount = older == 0 ? 0 : saved.getField(older, SHARED_BLOCK_COUNT) - sharedCount;
         IntArrayList inheritedRows = new IntArrayList();
+        LongList sharedBlockIds = new LongArrayList(0);
         int releasedCount = 0;
         for (int row = saved.getField(copy, FIRST_RETAINED_BLOCK); row != 0; ) {
             int nextRow = retained.getNext(row);
             if (inheritedRows.size() < inheritedCount) {
                 inheritedRows.push(row);
             } else {
-                releaseRow(row, affectedFiles);
+                releaseRow(row, affectedFiles, sharedBlockIds);
                 releasedCount++;
             }
             row = nextRow;
@@ -186,10 +235,12 @@ public final class SavedBlockLists {
         if (older != 0) {
             lowerSharedLength(older, saved.getSharedLength(copy));
         }
+        replicas.lowerReplication(sharedBlockIds);
         return releasedCount;
     }
 
-    private void releaseRow(int row, IntSet affectedFiles) {
+    /** {@code sharedBlockIds} gets the block if only other saved inodes have it now. */
+    private void releaseRow(int row, IntSet affectedFiles, LongList sharedBlockIds) {
         long blockId = retained.getBlockId(row);
         long liveLength = retained.getLiveLength(row);
         retained.freeRow(row);
@@ -205,6 +256,7 @@ public final class SavedBlockLists {
             affectedFiles.add(blocks.getOwner(blockId));
         } else if (liveLength == 0) {
             blocks.setOwner(blockId, inodes.getLiveInode(retained.getCopy(otherRow)));
+            sharedBlockIds.add(blockId);
         }
     }
 

@@ -1,8 +1,10 @@
 package org.keelfs.metadata.namespace.tree;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
 import org.keelfs.metadata.namespace.proto.StoredXAttrs;
@@ -284,10 +286,11 @@ public final class InodeTable {
         return reference == 0 ? null : xattrs.findAttribute(reference, key);
     }
 
-    /** Returns whether both have the same attributes, in any order. */
-    public boolean hasSameXAttrs(int first, int second) {
+    /** Returns whether both have the same attributes, in any order, apart from {@code ignored} ones. */
+    public boolean hasSameXAttrs(int first, int second, Predicate<StoredXAttr> ignored) {
         return getXAttrReference(first) == getXAttrReference(second)
-                || Set.copyOf(getXAttrs(first)).equals(Set.copyOf(getXAttrs(second)));
+                || Sets.symmetricDifference(Set.copyOf(getXAttrs(first)), Set.copyOf(getXAttrs(second))).stream()
+                        .allMatch(ignored);
     }
 
     public void replaceXAttrs(int inode, StoredXAttrs attributes) {

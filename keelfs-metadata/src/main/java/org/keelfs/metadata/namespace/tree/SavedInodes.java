@@ -57,6 +57,11 @@ public final class SavedInodes {
                 : 0;
     }
 
+    /** Returns the row of {@code copy}, by which side tables are indexed. */
+    public int getRow(int copy) {
+        return InodeTable.getRow(copy);
+    }
+
     public int getField(int copy, Field field) {
         return rows.getInt(InodeTable.getRow(copy), field.offset);
     }

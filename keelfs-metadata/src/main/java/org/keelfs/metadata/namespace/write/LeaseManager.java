@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.Done;
@@ -270,12 +271,14 @@ public final class LeaseManager {
             return;
         }
         FinishRecoveryEdit.Builder edit = FinishRecoveryEdit.newBuilder().setInode(file);
+        boolean recordsLoss = edits.isAtLeast(FeatureVersion.CONTENT_MARKERS);
         switch (outcome) {
-            case RecoveryOutcome.Recovered(long length, int[] nodeIndexes) ->
+            case RecoveryOutcome.Recovered(long length, int[] nodeIndexes, boolean lossAccepted) ->
                 edit.setGeneration(request.recoveryStamp())
                         .setLastLength(length)
-                        .addAllMembers(IntList.of(nodeIndexes));
-            case RecoveryOutcome.Empty _ -> edit.setLastLength(0);
+                        .addAllMembers(IntList.of(nodeIndexes))
+                        .setLossAccepted(lossAccepted && recordsLoss);
+            case RecoveryOutcome.Empty(boolean lossAccepted) -> edit.setLossAccepted(lossAccepted && recordsLoss);
             case RecoveryOutcome.Lost(long savedLength) -> {
                 CloseEdit.Builder close = CloseEdit.newBuilder()
                         .setInode(file)

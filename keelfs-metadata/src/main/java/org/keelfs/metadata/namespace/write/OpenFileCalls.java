@@ -140,7 +140,8 @@ public final class OpenFileCalls {
         if (lastBlockId != 0
                 && !request.newBlock()
                 && blocks.canReopenLastBlock(file)
-                && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
+                && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)
+                && canWriterReopenLastBlock(file, request.clientName())) {
             state.getQuotas()
                     .checkFileGrowth(
                             file,
@@ -184,6 +185,15 @@ public final class OpenFileCalls {
         return new AppendResult(
                 lastBlock,
                 lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, inodes.getFileId(file))));
+    }
+
+    private boolean canWriterReopenLastBlock(int file, String clientName) {
+        return !ClientProfile.identifyWriter(clientName).usesHadoopLibrary()
+                || AppendAlignment.canReopenBlock(
+                        blocks.getLastBlockOffset(file),
+                        inodes.getLength(file),
+                        inodes.getBlockSize(file),
+                        inodes.getBlockCount(file));
     }
 
     /** Go cannot drop a member, so it gets no holder that is unreachable or lacks the replica's volume, if the others are enough. */

@@ -172,6 +172,9 @@ public final class PipelineCalls {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
         Lease lease = leaseManager.requireStreamLease(call.getUser(), file, request.clientName(), request.fileId());
         if (blocks.findWrittenFile(request.block().blockId()) == file) {
+            // A snapshot can have the recorded bytes.
+            long recordedLength = blocks.getLength(request.block().blockId());
+            Limits.checkRange(ErrorKind.IO, "The recorded length of an abandoned block", recordedLength, 0, 0);
             checkBlockLength(lease, 0);
             cluster.placement()
                     .recordAbandonedPipeline(blocks.getMembers(request.block().blockId()));
