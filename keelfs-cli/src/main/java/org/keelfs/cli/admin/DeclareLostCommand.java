@@ -5,6 +5,7 @@ import java.io.IOException;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.BlockLossPreview;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,10 +38,11 @@ final class DeclareLostCommand extends AdminSubcommand {
             throw new ParameterException(spec.commandLine(), "Name either storage nodes and racks, or --blocks");
         }
         if (declaresBlocks) {
-            String reason = confirmation.confirm(
-                    client.call(RepairOperations.PREVIEW_BLOCK_LOSS, Empty.getDefaultInstance(), "")
-                            .getSummary());
-            return printResult(client.call(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance(), reason));
+            BlockLossPreview preview = client.call(RepairOperations.PREVIEW_BLOCK_LOSS, Empty.getDefaultInstance(), "");
+            return printResult(client.call(
+                    RepairOperations.DECLARE_BLOCKS_LOST,
+                    preview.getLosses(),
+                    confirmation.confirm(preview.getSummary())));
         }
         NodeActionRequest request =
                 nodes.createRequest(NodeActionRequest.Action.DECLARE_LOST).build();
@@ -48,7 +50,9 @@ final class DeclareLostCommand extends AdminSubcommand {
                 RepairOperations.NODE_ACTION,
                 request.toBuilder().setPreview(true).build(),
                 "");
-        return printResult(
-                client.call(RepairOperations.NODE_ACTION, request, confirmation.confirm(preview.getSummary())));
+        return printResult(client.call(
+                RepairOperations.NODE_ACTION,
+                request.toBuilder().setConfirmedPreview(preview.getSummary()).build(),
+                confirmation.confirm(preview.getSummary())));
     }
 }

@@ -39,6 +39,9 @@ final class StopConditions {
     /** Lists the servers, journal nodes and storage nodes that are not back. {@code servers} includes {@code active}. */
     static List<String> checkNodes(List<ServerStatus> servers, ServerStatus active) {
         List<String> reasons = new ArrayList<>(checkJournalStates(active));
+        active.getJournalNodesList().stream()
+                .filter(node -> node.getCheckpointMissing())
+                .forEach(node -> reasons.add(node.getName() + " has not copied a checkpoint yet"));
         if (active.getSafeMode()) {
             reasons.add(StatusText.formatProgress(active));
         }
@@ -81,8 +84,19 @@ final class StopConditions {
                 .toList();
     }
 
-    /** Lists the blocks that lack their target. Of the lost ones, {@code active} tells whether all are declared lost. */
+    /**
+     * Lists the storage nodes that have not answered for {@code report}, or the blocks that lack their target. Of the lost ones,
+     * {@code active} tells whether all are declared lost.
+     */
     static List<String> checkBlocks(FsckReport report, ServerStatus active) {
+        List<String> awaitedNames = new ArrayList<>(report.getAwaitedNodesList());
+        active.getNodesList().stream()
+                .filter(node -> node.getState() == StorageNodeStatus.State.DECOMMISSIONED)
+                .forEach(node -> awaitedNames.remove(node.getName()));
+        if (!awaitedNames.isEmpty()) {
+            return List.of(
+                    active.getServer() + " awaits an answer or a report of " + Text.abbreviateNames(awaitedNames));
+        }
         long unreadableCount =
                 Math.max(report.getWaitingBlocks(), active.getRepair().getUnreadableBlocks());
         if (unreadableCount > 0) {

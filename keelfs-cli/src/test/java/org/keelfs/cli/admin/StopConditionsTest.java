@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 
 class StopConditionsTest {
     private static final ServerStatus ACTIVE =
@@ -53,6 +54,31 @@ class StopConditionsTest {
                 .singleElement()
                 .asString()
                 .startsWith("journal-2 is behind");
+    }
+
+    @Test
+    void namesEachNodeThatHasNotAnsweredUnlessItIsDecommissioned() {
+        ServerStatus active = ACTIVE.toBuilder()
+                .addNodes(StorageNodeStatus.newBuilder()
+                        .setName("storage-1")
+                        .setState(StorageNodeStatus.State.DECOMMISSIONED))
+                .build();
+        FsckReport report = FsckReport.newBuilder()
+                .addAwaitedNodes("storage-0")
+                .addAwaitedNodes("storage-1")
+                .build();
+
+        assertThat(StopConditions.checkBlocks(report, active))
+                .containsExactly("metadata-0 awaits an answer or a report of storage-0");
+    }
+
+    @Test
+    void namesAJournalNodeWithoutACheckpoint() {
+        ServerStatus.Builder status = ACTIVE.toBuilder();
+        status.getJournalNodesBuilder(2).setCheckpointMissing(true);
+
+        assertThat(StopConditions.checkNodes(List.of(status.build()), status.build()))
+                .containsExactly("journal-2 has not copied a checkpoint yet");
     }
 
     @Test

@@ -55,6 +55,12 @@ public final class FeatureVersion {
     /** The retained bytes include the replicas that only snapshots need, and a retained block keeps no others. */
     public static final int SAVED_REPLICAS = V5;
 
+    /** The journal's marks name the current directory of each journal node and metadata server. */
+    public static final int DIRECTORY_IDS = V5;
+
+    /** A storage node answers a probe on its report stream. Only a wire version. */
+    public static final int REPORT_PROBES = V5;
+
     /** The age of a trash checkpoint makes no event in the change feed. */
     public static final int HIDDEN_TRASH_AGES = V5;
 

@@ -36,5 +36,21 @@ public record JournalStatus(
 
     /** The last report of {@code journal-INDEX}; the numbers are zero while it is not connected. */
     public record NodeStatus(
-            int index, NodeState state, long promisedEpoch, long lastTransactionId, long committedTransactionId) {}
+            int index,
+            NodeState state,
+            long promisedEpoch,
+            long lastTransactionId,
+            long committedTransactionId,
+            long checkpointTransactionId,
+            boolean checkpointMissing) {}
+
+    /** Returns the transaction of the newest checkpoint that a majority of the nodes has reached, or 0. */
+    public long getCheckpointTransactionId() {
+        return nodes.stream()
+                .mapToLong(NodeStatus::checkpointTransactionId)
+                .sorted()
+                .skip((nodes.size() - 1) / 2)
+                .findFirst()
+                .orElse(0);
+    }
 }

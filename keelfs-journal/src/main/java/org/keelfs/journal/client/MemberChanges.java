@@ -38,9 +38,16 @@ public final class MemberChanges {
     private final MemberStatus status;
     private final Members members;
     private final int activeServerIndex;
+    private final long probeTransactionId;
 
     /** {@code status} is that of the active server, and has a membership. */
     public MemberChanges(MemberStatus status, int activeServerIndex) {
+        this(status, activeServerIndex, 0);
+    }
+
+    /** Counts only the nodes that have synced {@code probeTransactionId}. An idle node looks healthy although its disk hangs. */
+    public MemberChanges(MemberStatus status, int activeServerIndex, long probeTransactionId) {
+        this.probeTransactionId = probeTransactionId;
         this.status = status;
         this.members = status.members();
         this.activeServerIndex = activeServerIndex;
@@ -136,14 +143,26 @@ public final class MemberChanges {
         List<Integer> voterIndexes =
                 (kind == MemberKind.JOURNAL_NODE ? list : members.journalNodes()).getVoterIndexes();
         List<String> absences = voterIndexes.stream()
-                .filter(index -> getNode(index).state() != JournalStatus.NodeState.VOTING)
-                .map(this::describeState)
+                .flatMap(index -> findAbsence(index).stream())
                 .toList();
         if (2 * absences.size() >= voterIndexes.size()) {
             return new Refuse("the " + voterIndexes.size() + " journal nodes would have no live majority: "
                     + String.join(", ", absences));
         }
         return new Commit(members.createNextMembership(kind, list), description);
+    }
+
+    private Optional<String> findAbsence(int index) {
+        JournalStatus.NodeStatus node = getNode(index);
+        String name = MemberKind.JOURNAL_NODE.getName(index);
+        if (node.state() != JournalStatus.NodeState.VOTING) {
+            return Optional.of(describeState(index));
+        }
+        if (node.checkpointMissing()) {
+            return Optional.of(name + " has no checkpoint");
+        }
+        return Optional.of(name + " has not synced a new record")
+                .filter(_ -> node.lastTransactionId() < probeTransactionId);
     }
 
     private String describeProgress(int index) {

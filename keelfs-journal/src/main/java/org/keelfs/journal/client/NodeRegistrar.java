@@ -26,7 +26,7 @@ final class NodeRegistrar {
      * when a new journal gets its namespace id, so it starts after that.
      */
     boolean needsEntry(NodeLink link) {
-        return (links.hasDirectoryTable() || featureVersion.getAsInt() >= FeatureVersion.V5)
+        return (links.hasDirectoryTable() || featureVersion.getAsInt() >= FeatureVersion.DIRECTORY_IDS)
                 && links.getNamespaceId() != 0
                 && !(link.getReport().getAdmitted() && links.getDirectories().containsNodes(link.getIndex()));
     }

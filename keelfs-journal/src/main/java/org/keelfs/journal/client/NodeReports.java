@@ -49,7 +49,9 @@ final class NodeReports {
                 link.isReachable() ? reachableState : NodeState.UNREACHABLE,
                 report.getPromisedEpoch(),
                 report.getDurable().getTransactionId(),
-                link.getCommitted().getTransactionId());
+                link.getCommitted().getTransactionId(),
+                report.getCheckpointTransactionId(),
+                report.getCheckpointMissing());
     }
 
     private static int countNodesWithWriter(NodeLinks links, int writerIndex) {

@@ -235,6 +235,8 @@ final class LogReplica {
                 .setAdmitted(admitted)
                 .setDiskStalled(log.getWriteQueue().isStalled())
                 .setCheckpointTransactionId(newestCheckpointId.getAsLong())
+                .setCheckpointMissing(
+                        newestCheckpointId.getAsLong() < log.getBase().getTransactionId())
                 .setProcessId(getProcessId())
                 .setNamespaceId(durableNamespaceId)
                 .setMarks(marks.getMarks())

@@ -13,9 +13,7 @@ final class BlockLossText {
 
     private BlockLossText() {}
 
-    /** {@code openBlockCount} includes the blocks without an entry in {@code previews}. */
-    static String describeLoss(
-            long unreportedCount, int openBlockCount, List<LossPreview> previews, LongFunction<String> pathsByBlockId) {
+    static String describeLoss(long unreportedCount, List<LossPreview> previews, LongFunction<String> pathsByBlockId) {
         String summary = String.format(
                 Locale.ROOT,
                 "%,d blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
@@ -23,7 +21,7 @@ final class BlockLossText {
                         + "%,d open blocks cannot be recovered. Each closes at the longest prefix that verifies on any"
                         + " replica, even if saved bytes are lost.",
                 unreportedCount,
-                openBlockCount);
+                previews.size());
         String lines = previews.stream()
                 .limit(MAX_LISTED_BLOCK_COUNT)
                 .map(preview -> System.lineSeparator() + describeBlock(preview, pathsByBlockId))

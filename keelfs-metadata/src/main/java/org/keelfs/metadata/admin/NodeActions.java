@@ -19,10 +19,9 @@ import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.proto.VolumeSet;
 import org.keelfs.metadata.replication.ClusterView;
-import org.keelfs.metadata.replication.RepairManager;
 
 /** Maintenance, decommission and declared loss of storage nodes. A request is validated whole and becomes one record. */
-record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
+record NodeActions(ClusterView cluster, EditLog editLog, RepairReports reports)
         implements AdminHandlers.Handler<NodeActionRequest, ActionResult> {
     private static final Duration MAX_MAINTENANCE_WINDOW = Duration.ofDays(30);
 
@@ -50,6 +49,7 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
         }
         if (change.edit().hasLost()) {
             operator.requireReason("declaring a node lost");
+            requirePreviewedVolumes(request, change.edit().getLost());
         }
         editLog.append(RepairOperations.createRecord(
                         cluster, operator, change.description() + " " + NodeSelections.formatNames(nodes))
@@ -143,19 +143,36 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
                 "declare-lost", RosterEdit.newBuilder().setLost(volumes).build(), "Declared lost");
     }
 
+    /** A node that has stopped since the preview would lose all its volumes, and not only the failed ones. */
+    private static void requirePreviewedVolumes(NodeActionRequest request, VolumeSet volumes) throws ClientException {
+        if (!request.getConfirmedPreview().isEmpty()
+                && !request.getConfirmedPreview().startsWith(describeVolumes(volumes))) {
+            throw new ClientException(
+                    ErrorKind.INVALID_ARGUMENT,
+                    "the absent volumes have changed since the preview, so none was declared lost; run the command again");
+        }
+    }
+
+    private static String describeVolumes(VolumeSet volumes) {
+        return String.format(
+                Locale.ROOT,
+                "Declaring %,d volumes lost starts their repair at once.",
+                volumes.getVolumeIndexesCount());
+    }
+
     private void describeLoss(VolumeSet volumes, Reply<ActionResult> reply) {
         BitSet volumeIndexes = new BitSet();
         volumes.getVolumeIndexesList().forEach(volumeIndexes::set);
-        repair.scanBlocks(
+        reports.scanBlocks(
                 volumeIndexes,
                 0,
-                scan -> reply.succeed(RepairOperations.createResult(String.format(
+                (scan, _) -> reply.succeed(RepairOperations.createResult(String.format(
                         Locale.ROOT,
-                        "Declaring %,d volumes lost starts their repair at once. Together with any other absent volumes:%n"
+                        "%s Together with any other absent volumes:%n"
                                 + "- %,d blocks fall below their target, and up to %,d bytes are copied.%n"
                                 + "- %,d blocks have no other replica, and reads of them fail.%n"
                                 + "- Nothing on the volumes is deleted for it, and they count again if they return.",
-                        volumeIndexes.cardinality(),
+                        describeVolumes(volumes),
                         scan.getHeldBlockCount(),
                         scan.getHeldBytes(),
                         scan.getUnreadableBlockCount()))));

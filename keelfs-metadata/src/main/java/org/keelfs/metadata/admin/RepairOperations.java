@@ -3,6 +3,8 @@ package org.keelfs.metadata.admin;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.BlockLossPreview;
+import org.keelfs.metadata.admin.proto.BlockLosses;
 import org.keelfs.metadata.admin.proto.BlockReport;
 import org.keelfs.metadata.admin.proto.BlockReportRequest;
 import org.keelfs.metadata.admin.proto.FsckReport;
@@ -25,13 +27,13 @@ public final class RepairOperations {
     public static final AdminOperation<NodeActionRequest, ActionResult> ACCEPT_MOVE =
             new AdminOperation<>("accept-move", NodeActionRequest.parser(), ActionResult.parser());
 
-    /** Excludes the blocks that no node has from safe mode's threshold, and lets recovery trust a single member. */
-    public static final AdminOperation<Empty, ActionResult> DECLARE_BLOCKS_LOST =
-            new AdminOperation<>("declare-blocks-lost", Empty.parser(), ActionResult.parser());
+    /** Excludes the blocks that no node has from safe mode's threshold, and lets recovery trust a single member. The request is that of the confirmed preview. */
+    public static final AdminOperation<BlockLosses, ActionResult> DECLARE_BLOCKS_LOST =
+            new AdminOperation<>("declare-blocks-lost", BlockLosses.parser(), ActionResult.parser());
 
     /** Checks that {@link #DECLARE_BLOCKS_LOST} is allowed, and describes its consequences. */
-    public static final AdminOperation<Empty, ActionResult> PREVIEW_BLOCK_LOSS =
-            new AdminOperation<>("preview-block-loss", Empty.parser(), ActionResult.parser());
+    public static final AdminOperation<Empty, BlockLossPreview> PREVIEW_BLOCK_LOSS =
+            new AdminOperation<>("preview-block-loss", Empty.parser(), BlockLossPreview.parser());
 
     /** Lets the replicas that only other backups need be deleted. */
     public static final AdminOperation<Empty, ActionResult> DISCARD_HISTORY =
@@ -73,20 +75,22 @@ public final class RepairOperations {
         new BalancerOperations(cluster, editLog, repair.getBalancer()).addHandlers(handlers);
         ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, recovery);
         HistoryActions historyActions = new HistoryActions(cluster, editLog, restore);
-        handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
+        handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, reports))
                 .add(ACCEPT_MOVE, new NodeMoves(cluster, editLog))
-                .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
+                .add(DECLARE_BLOCKS_LOST, replicaActions::declareBlocksLost)
                 .add(PREVIEW_BLOCK_LOSS, (_, _, reply) -> replicaActions.previewBlockLoss(reports::getPath, reply))
                 .add(DISCARD_HISTORY, (operator, _, reply) -> reply.succeed(historyActions.discardHistory(operator)))
                 .add(PREVIEW_HISTORY_DISCARD, (_, _, reply) -> historyActions.describeDiscard(reply))
-                .add(
-                        PROBE_JOURNAL,
-                        (_, _, reply) -> reply.succeed(Int64Value.of(
-                                editLog.append(EditRecord.newBuilder().setRoster(RosterEdit.getDefaultInstance())))))
+                .add(PROBE_JOURNAL, (_, _, reply) -> reply.succeed(Int64Value.of(appendProbeRecord(editLog))))
                 .add(FSCK, (_, request, reply) -> reports.checkBlocks(request, reply))
                 .add(FSCK_PATH, (_, request, reply) -> reports.checkPath(request, reply))
                 .add(FSCK_MAINTENANCE, (_, request, reply) -> reports.checkMaintenance(request, reply))
                 .add(EXPLAIN_BLOCK, (_, request, reply) -> reply.succeed(reports.explainBlock(request.getBlockId())));
+    }
+
+    /** Appends a record that changes nothing, and returns its transaction id. */
+    public static long appendProbeRecord(EditLog editLog) {
+        return editLog.append(EditRecord.newBuilder().setRoster(RosterEdit.getDefaultInstance()));
     }
 
     static ActionResult createResult(String summary) {

@@ -1,10 +1,12 @@
 package org.keelfs.metadata.admin;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ public final class RepairReports {
     private final Supplier<AbsencePolicy> absencePolicy;
     private final NamespaceState namespace;
     private final SubtreeWalker walker;
+    private final VolumeProbe probe;
 
     public RepairReports(
             ClusterView cluster,
@@ -48,7 +51,9 @@ public final class RepairReports {
             OrderDispatcher orders,
             Supplier<AbsencePolicy> absencePolicy,
             NamespaceState namespace,
-            EditLog editLog) {
+            EditLog editLog,
+            VolumeProbe probe) {
+        this.probe = probe;
         this.cluster = cluster;
         this.repair = repair;
         this.orders = orders;
@@ -114,9 +119,18 @@ public final class RepairReports {
     }
 
     void checkBlocks(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
-        BitSet awaitedVolumes = findAwaitedVolumes();
-        repair.scanBlocks(
-                awaitedVolumes, getMaxListedCount(request), scan -> reply.succeed(createReport(scan, awaitedVolumes)));
+        scanBlocks(
+                new BitSet(),
+                getMaxListedCount(request),
+                (scan, absentVolumes) -> reply.succeed(createReport(scan, absentVolumes)));
+    }
+
+    /** Scans without {@code excludedVolumes} and the volumes that do not answer now. {@code callback} also gets the union of both. */
+    void scanBlocks(BitSet excludedVolumes, int maxListedCount, BiConsumer<ReplicationScan, BitSet> callback) {
+        probe.findUnconfirmedVolumes(absentVolumes -> {
+            absentVolumes.or(excludedVolumes);
+            repair.scanBlocks(absentVolumes, maxListedCount, scan -> callback.accept(scan, absentVolumes));
+        });
     }
 
     /** Checks the blocks as if every node in maintenance were stopped, and every delete order had run. */
@@ -129,25 +143,55 @@ public final class RepairReports {
                     ErrorKind.INVALID_ARGUMENT,
                     "no storage node is in maintenance; see 'keelfs admin maintenance start'");
         }
-        BitSet absentVolumes = findAwaitedVolumes();
+        BitSet stoppedVolumes = new BitSet();
         // A rack's maintenance skips its decommissioned nodes, which may be stopped with it.
         Stream<RosterNode> stoppedNodes =
                 cluster.roster().getNodes().stream().filter(AbsencePolicy::isExpectedToBeAbsent);
         Stream.concat(stoppedNodes, streamUnansweredNodes())
-                .forEach(node -> node.volumeIndexes().forEach(absentVolumes::set));
-        repair.scanBlocks(
-                absentVolumes,
+                .forEach(node -> node.volumeIndexes().forEach(stoppedVolumes::set));
+        scanBlocks(
+                stoppedVolumes,
                 getMaxListedCount(request),
-                scan -> reply.succeed(createMaintenanceReport(scan, absentVolumes)));
+                (scan, absentVolumes) -> reply.succeed(createMaintenanceReport(scan, absentVolumes)));
     }
 
     void checkPath(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
-        BitSet awaitedVolumes = findAwaitedVolumes();
-        BlockCounter counter = repair.createBlockCounter(awaitedVolumes, getMaxListedCount(request));
+        int maxListedCount = getMaxListedCount(request);
+        probe.findUnconfirmedVolumes(awaitedVolumes -> {
+            try {
+                walkPath(request.getPath(), maxListedCount, awaitedVolumes, reply);
+            } catch (ClientException e) {
+                reply.fail(e);
+            }
+        });
+    }
+
+    private void walkPath(String path, int maxListedCount, BitSet awaitedVolumes, Reply<FsckReport> reply)
+            throws ClientException {
+        BlockCounter counter = repair.createBlockCounter(awaitedVolumes, maxListedCount);
+        FsckReport.Builder snapshotLosses = FsckReport.newBuilder();
         walker.visitBlocks(
-                request.getPath(),
+                path,
                 counter::addBlock,
-                () -> reply.succeed(createReport(counter.getTotals(), awaitedVolumes)));
+                (blockId, filePath) -> {
+                    snapshotLosses.setLostBlocks(snapshotLosses.getLostBlocks() + 1);
+                    if (snapshotLosses.getUnreadableBlocksCount() < maxListedCount) {
+                        snapshotLosses
+                                .addUnreadableBlocksBuilder()
+                                .setBlockId(blockId)
+                                .setPath(filePath)
+                                .setLost(true);
+                    }
+                },
+                () -> {
+                    FsckReport report = createReport(counter.getTotals(), awaitedVolumes);
+                    reply.succeed(report.toBuilder()
+                            .setLostBlocks(report.getLostBlocks() + snapshotLosses.getLostBlocks())
+                            .addAllUnreadableBlocks(Iterables.limit(
+                                    snapshotLosses.getUnreadableBlocksList(),
+                                    Math.max(0, maxListedCount - report.getUnreadableBlocksCount())))
+                            .build());
+                });
     }
 
     /** A node in maintenance may hold a file that it cannot open, so a lost block waits for it until its loss is declared. */
@@ -170,12 +214,6 @@ public final class RepairReports {
                             + maxListedCount);
         }
         return maxListedCount;
-    }
-
-    private BitSet findAwaitedVolumes() {
-        BitSet awaitedVolumes = new BitSet();
-        streamAwaitedVolumes().forEach(volume -> awaitedVolumes.set(volume.index()));
-        return awaitedVolumes;
     }
 
     BlockReport explainBlock(long blockId) {

@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
@@ -48,8 +50,12 @@ final class SubtreeWalker {
         this.namespace = namespace;
     }
 
-    /** Calls {@code blockVisitor} with each block's id, and then {@code callback}, unless the epoch ends first. */
-    void visitBlocks(String path, LongConsumer blockVisitor, Runnable callback) throws ClientException {
+    /**
+     * Calls {@code blockVisitor} with each block's id, and then {@code callback}, unless the epoch ends first. A declared loss can drop or
+     * shorten a block that a snapshot has. {@code lossVisitor} gets the id and the path of such a block instead.
+     */
+    void visitBlocks(String path, LongConsumer blockVisitor, BiConsumer<Long, String> lossVisitor, Runnable callback)
+            throws ClientException {
         Permissions permissions = new Permissions(namespace);
         ResolvedPath resolved = new ReadPathResolver(
                         namespace, new PathResolver(namespace.getTree(), permissions), permissions)
@@ -65,6 +71,7 @@ final class SubtreeWalker {
                 namespace.getInodes().getLiveInode(resolved.getInode()),
                 snapshot == null ? SnapshotTrees.LIVE_ID : snapshot.id(),
                 blockVisitor,
+                lossVisitor,
                 callback));
         if (walks.size() == 1) {
             cluster.applyLoop().execute(this::runSlice);
@@ -93,12 +100,22 @@ final class SubtreeWalker {
     private final class Walk {
         private final int snapshotId;
         private final LongConsumer blockVisitor;
+        private final BiConsumer<Long, String> lossVisitor;
         private final Runnable callback;
         private final Deque<Cursor> cursors = new ArrayDeque<>();
         private final Queue<BlockVersion> snapshotBlocks = new ArrayDeque<>();
         private long nextBlockId = BlockTable.NO_BLOCK;
 
-        Walk(int inode, int snapshotId, LongConsumer blockVisitor, Runnable callback) {
+        /** The file of {@code snapshotBlocks}. */
+        private int snapshotInode;
+
+        Walk(
+                int inode,
+                int snapshotId,
+                LongConsumer blockVisitor,
+                BiConsumer<Long, String> lossVisitor,
+                Runnable callback) {
+            this.lossVisitor = lossVisitor;
             this.snapshotId = snapshotId;
             this.blockVisitor = blockVisitor;
             this.callback = callback;
@@ -119,9 +136,7 @@ final class SubtreeWalker {
             }
             BlockVersion snapshotBlock = snapshotBlocks.poll();
             if (snapshotBlock != null) {
-                if (cluster.blocks().exists(snapshotBlock.blockId())) {
-                    blockVisitor.accept(snapshotBlock.blockId());
-                }
+                visitSnapshotBlock(snapshotBlock);
                 return;
             }
             Cursor cursor = cursors.pop();
@@ -137,11 +152,25 @@ final class SubtreeWalker {
             }
         }
 
+        private void visitSnapshotBlock(BlockVersion block) {
+            long blockId = block.blockId();
+            if (cluster.blocks().exists(blockId) && cluster.blocks().getLength(blockId) >= block.length()) {
+                blockVisitor.accept(blockId);
+            } else if (block.length() > 0
+                    && namespace.getSnapshots().getCatalog().findSnapshot(snapshotId) != null) {
+                lossVisitor.accept(
+                        blockId,
+                        Objects.requireNonNullElse(
+                                namespace.getSnapshots().getTrees().findSnapshotPath(snapshotInode, snapshotId), ""));
+            }
+        }
+
         private void advanceInSnapshot(int inode, ByteString lastName) {
             SnapshotTrees trees = namespace.getSnapshots().getTrees();
             if (namespace.getSnapshots().getCatalog().findSnapshot(snapshotId) == null) {
                 cursors.clear();
             } else if (!namespace.getInodes().isDirectory(inode)) {
+                snapshotInode = inode;
                 snapshotBlocks.addAll(namespace.getFileBlocks().listViewBlocks(trees.getView(inode, snapshotId)));
             } else {
                 SnapshotTrees.Batch batch = trees.readBatch(inode, lastName.toByteArray());

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.NodeReportMessage;
@@ -36,6 +37,8 @@ public final class VolumeAccounting {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     private final Map<String, NodeReportMessage> barrierAnswersByNodeName = new HashMap<>();
+    private final Map<String, Long> probeNumbersByNodeName = new HashMap<>();
+    private final Map<Integer, Long> stateChangeStampsByNodeIndex = new ConcurrentHashMap<>();
     private final UncountedVolumes uncountedVolumes = new UncountedVolumes();
     private boolean unaccountedNodesOutdated = true;
 
@@ -136,6 +139,29 @@ public final class VolumeAccounting {
         return roster.hasVolume(
                 node,
                 volume -> reportedVolumes.get(volume.index()) && !(answered && streamingVolumes.get(volume.index())));
+    }
+
+    /** Records that the node's changes are applied up to its answer to {@code probeNumber}. */
+    public void recordProbeAnswer(String nodeName, long probeNumber) {
+        probeNumbersByNodeName.put(nodeName, probeNumber);
+    }
+
+    /** Returns the last probe that the node has answered, or 0. */
+    public long getAnsweredProbeNumber(RosterNode node) {
+        return probeNumbersByNodeName.getOrDefault(node.name(), 0L);
+    }
+
+    /** Records that a volume's report state has changed while {@code lastStamp} was the last generation stamp. Thread-safe. */
+    public void recordStateChange(int nodeIndex, long lastStamp) {
+        stateChangeStampsByNodeIndex.put(nodeIndex, lastStamp);
+    }
+
+    /**
+     * Returns whether no volume of the node has changed its report state since {@code stamp} was issued. Each replica that the node
+     * has created under that stamp is then reported, or about to be. Thread-safe.
+     */
+    public boolean isStreamUnbrokenSince(int nodeIndex, long stamp) {
+        return stateChangeStampsByNodeIndex.getOrDefault(nodeIndex, Long.MAX_VALUE) < stamp;
     }
 
     public boolean isVolumeAccounted(int volumeIndex) {

@@ -33,9 +33,7 @@ public final class BlockRecovery implements AutoCloseable {
     private final Long2ObjectMap<MeasuredBlock> undecidableBlocksById = new Long2ObjectOpenHashMap<>();
     private final Map<Long, LossPreview> knownPreviewsByBlockId = new HashMap<>();
 
-    /** By block id, the length that the last preview has announced to an operator. */
-    private final Long2LongMap previewedLengthsByBlockId = new Long2LongOpenHashMap();
-
+    /** By block id, the length that an operator has confirmed. */
     private final Long2LongMap acceptedLengthsByBlockId = new Long2LongOpenHashMap();
 
     public BlockRecovery(ClusterView cluster, OrderSender orderSender, BlockPlacement placement, boolean syncOnFlush) {
@@ -90,6 +88,7 @@ public final class BlockRecovery implements AutoCloseable {
 
     /** Adds an open block that another class decides to {@link #getLossRisks}, until {@link #cancelRecovery}. */
     public void recordLossRisk(long blockId, String reason, long keptLength) {
+        acceptedLengthsByBlockId.remove(blockId);
         lossRisksByBlockId.put(blockId, reason);
         knownPreviewsByBlockId.put(blockId, new LossPreview(OpenBlock.describe(cluster, blockId), keptLength));
     }
@@ -97,6 +96,11 @@ public final class BlockRecovery implements AutoCloseable {
     /** Returns whether an operator has let the block close with the replicas that are left. */
     public boolean isLossAccepted(long blockId) {
         return acceptedLengthsByBlockId.containsKey(blockId);
+    }
+
+    /** Returns whether an operator has let the block close at {@code keptLength}. */
+    public boolean isLossAccepted(long blockId, long keptLength) {
+        return isLossAccepted(blockId) && keptLength >= acceptedLengthsByBlockId.get(blockId);
     }
 
     /** Returns the number of attempts that wait for a busy node before they send their first order. */
@@ -119,9 +123,6 @@ public final class BlockRecovery implements AutoCloseable {
             long blockId = measured.block().blockId();
             PrefixSearch.findKeptPrefix(context.memberOrders(), measured, kept -> {
                 previewsByBlockId.put(blockId, new LossPreview(measured.block(), kept.length()));
-                if (undecidableBlocksById.containsKey(blockId)) {
-                    previewedLengthsByBlockId.put(blockId, kept.length());
-                }
                 if (previewsByBlockId.size() == previewCount) {
                     callback.accept(List.copyOf(previewsByBlockId.values()));
                 }
@@ -129,22 +130,24 @@ public final class BlockRecovery implements AutoCloseable {
         }
     }
 
-    /** Lets each block of {@link #getLossRisks} close with what is left, but not below its previewed length, and counts them. */
-    public int acceptLosses() {
-        int blockCount = lossRisksByBlockId.size();
-        for (long blockId : lossRisksByBlockId.keySet()) {
-            acceptedLengthsByBlockId.put(blockId, previewedLengthsByBlockId.remove(blockId));
-        }
-        undecidableBlocksById.clear();
-        knownPreviewsByBlockId.clear();
-        lossRisksByBlockId.clear();
-        return blockCount;
+    /**
+     * Lets those blocks of {@link #getLossRisks} that are in {@code keptLengthsByBlockId} close with what is left, but not below that
+     * length, and counts them.
+     */
+    public int acceptLosses(Map<Long, Long> keptLengthsByBlockId) {
+        int riskCount = lossRisksByBlockId.size();
+        keptLengthsByBlockId.forEach((blockId, keptLength) -> {
+            if (lossRisksByBlockId.containsKey(blockId)) {
+                acceptedLengthsByBlockId.put(blockId.longValue(), keptLength.longValue());
+                clearLossRisk(blockId);
+            }
+        });
+        return riskCount - lossRisksByBlockId.size();
     }
 
     /** Abandons the block's attempt, if there is one, and discards the state of its earlier ones. */
     public void cancelRecovery(long blockId) {
         clearLossRisk(blockId);
-        previewedLengthsByBlockId.remove(blockId);
         acceptedLengthsByBlockId.remove(blockId);
         cancelAttempt(blockId);
     }

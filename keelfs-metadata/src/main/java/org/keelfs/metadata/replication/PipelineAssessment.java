@@ -48,6 +48,12 @@ record PipelineAssessment(
                     && (!replicas.isEmpty()
                             || cluster.roster()
                                     .hasVolume(node, volume -> volume.presence() != RosterVolume.Presence.PRESENT));
+            // A writer can record a length before the members' reports of their new replicas arrive.
+            boolean isReportOverdue = hasBytes
+                    && (evidence.wasOpenedBeforeStart(blockId)
+                            || !cluster.accounting()
+                                    .isStreamUnbrokenSince(
+                                            node.index(), cluster.blocks().getStamp(blockId)));
             MemberState state = replicas.stream()
                     .filter(classified -> classified.nodeIndex() == node.index())
                     .map(classified -> classifyReplica(cluster, presumedAbsentVolumes, classified, mayAwaitNewStamp))
@@ -56,7 +62,7 @@ record PipelineAssessment(
                             cluster.roster(),
                             presumedAbsentVolumes,
                             node,
-                            hasLostReplica || hasBytes || isRestored || mayHaveLostReplica));
+                            hasLostReplica || isReportOverdue || isRestored || mayHaveLostReplica));
             if (state == MemberState.AVAILABLE && deletingNodes.contains(node.index())) {
                 state = MemberState.ABSENT;
             }

@@ -28,6 +28,7 @@ import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.report.proto.SweepResult;
 import org.keelfs.core.report.proto.VolumeDigest;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.slf4j.Logger;
@@ -62,6 +63,9 @@ final class NodeReportStream implements SweepScheduler.Participant {
     private long sessionId;
 
     private long appliedSequence;
+
+    /** The next connection repeats this probe, unless it is 0. */
+    private long unansweredProbeNumber;
 
     // The state of the latest connection.
     private @Nullable Connection<ServerReportMessage> connection;
@@ -198,6 +202,16 @@ final class NodeReportStream implements SweepScheduler.Participant {
         }
     }
 
+    void sendProbe(long probeNumber) {
+        unansweredProbeNumber = probeNumber;
+        if (started
+                && probeNumber != 0
+                && connection != null
+                && connection.getWireVersion() >= FeatureVersion.REPORT_PROBES) {
+            send(ServerReportMessage.newBuilder().setProbeNumber(probeNumber));
+        }
+    }
+
     /** Discards the replicas of a volume that is declared lost, and asks for them again in case the node is alive. */
     void purgeLostVolume(RosterVolume rosterVolume) {
         VolumeReport volume = volumesById.get(rosterVolume.id());
@@ -304,6 +318,7 @@ final class NodeReportStream implements SweepScheduler.Participant {
             }
             case BARRIER_EPOCH ->
                 context.applyLoop().execute(() -> context.accounting().recordBarrier(nodeName, message));
+            case ANSWERED_PROBE_NUMBER -> recordProbeAnswer(message.getAnsweredProbeNumber());
             case RECHECK_REQUEST -> recheckReplicas(message.getRecheckRequest());
             case HELLO, MESSAGE_NOT_SET ->
                 throw new ProtocolViolationException("unexpected " + message.getMessageCase());
@@ -322,6 +337,14 @@ final class NodeReportStream implements SweepScheduler.Participant {
         appliedSequence = nextSequence - 1;
         acknowledgedSequence = appliedSequence;
         requestBarrier();
+        sendProbe(unansweredProbeNumber);
+    }
+
+    private void recordProbeAnswer(long probeNumber) {
+        if (probeNumber == unansweredProbeNumber) {
+            unansweredProbeNumber = 0;
+        }
+        context.applyLoop().execute(() -> context.accounting().recordProbeAnswer(nodeName, probeNumber));
     }
 
     private void applyChanges(ReplicaChanges message) {

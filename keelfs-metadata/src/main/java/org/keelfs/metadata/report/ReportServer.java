@@ -55,6 +55,7 @@ public final class ReportServer implements AutoCloseable {
     private final Map<String, NodeReportStream> streamsByName = new ConcurrentSkipListMap<>();
 
     private Listener listener = () -> {};
+    private long lastProbeNumber;
     private volatile boolean loaded;
     private volatile long checkpointStamp = ReportContext.UNKNOWN_STAMP;
     private volatile long barrierEpoch;
@@ -148,6 +149,13 @@ public final class ReportServer implements AutoCloseable {
     public void requestBarrier(long epoch) {
         barrierEpoch = epoch;
         streamsByName.values().forEach(stream -> stream.getExecutor().execute(stream::requestBarrier));
+    }
+
+    /** Sends a probe to every node, and returns its number. {@link VolumeAccounting} records the answers. */
+    public long sendProbe() {
+        long probeNumber = ++lastProbeNumber;
+        streamsByName.values().forEach(stream -> stream.getExecutor().execute(() -> stream.sendProbe(probeNumber)));
+        return probeNumber;
     }
 
     /** Closes the report connection of {@code node}. Its volumes are interrupted until it resumes on a new one. */

@@ -260,6 +260,10 @@ final class VolumeReport {
     private void setReportState(ReportState state) {
         if (state != reportState) {
             reportState = state;
+            context.accounting()
+                    .recordStateChange(
+                            context.roster().getNodeIndexOfVolume(volumeIndex),
+                            context.updater().getLastIssuedStamp());
             context.applyLoop().execute(() -> context.accounting().setReportState(volumeIndex, state));
         }
     }

@@ -203,9 +203,9 @@ final class OpenBlockSealer {
             candidates.addAll(verifiedPrefixes);
             decision = rule.decideVersion(candidates, unseenReason);
         }
-        if (decision.lossRisk() != null && !recovery.isLossAccepted(blockId)) {
-            recovery.recordLossRisk(
-                    blockId, decision.lossRisk(), decision.holders().isEmpty() ? 0 : decision.length());
+        long keptLength = decision.holders().isEmpty() ? 0 : decision.length();
+        if (decision.lossRisk() != null && !recovery.isLossAccepted(blockId, keptLength)) {
+            recovery.recordLossRisk(blockId, decision.lossRisk(), keptLength);
             return;
         }
         editAppender.accept(NamespaceEdit.newBuilder()

@@ -4,6 +4,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.RepairReports;
+import org.keelfs.metadata.admin.VolumeProbe;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.Liveness;
@@ -62,8 +63,14 @@ final class BlockServices implements AutoCloseable {
                 state.balancer(),
                 editLog);
         editLog.runWhenCommitted(() -> reportServer.requestBarrier(editLog.getEpoch()));
-        repairReports =
-                new RepairReports(view, repair, orders, rosterMonitor::evaluateAbsences, state.namespace(), editLog);
+        repairReports = new RepairReports(
+                view,
+                repair,
+                orders,
+                rosterMonitor::evaluateAbsences,
+                state.namespace(),
+                editLog,
+                new VolumeProbe(view, editLog, reportServer::sendProbe));
         cluster = new StorageCluster(
                 new LiveNodeQueries(state.roster(), liveness, accounting, standing.getNodeHealth()),
                 new LiveReplicaQueries(

@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.keelfs.core.member.MemberKind;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.journal.client.Journal;
@@ -16,6 +18,7 @@ import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.admin.Operator;
 import org.keelfs.metadata.admin.RemoteAdminService;
+import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.MemberProgress;
 import org.keelfs.metadata.admin.proto.MemberRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
@@ -28,6 +31,10 @@ import org.keelfs.metadata.editlog.EditLog;
 /** The operator calls that change the journal nodes and the metadata servers, for one epoch. Used on the apply thread. */
 final class MemberOperations {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** The voters have 10 s for the probe record, after which a disk counts as stalled. */
+    private static final int SYNC_POLL_COUNT = 500;
 
     private final ServerContext context;
     private final Journal journal;
@@ -72,9 +79,9 @@ final class MemberOperations {
         }
         MemberKind kind = request.getServer() ? MemberKind.SERVER : MemberKind.JOURNAL_NODE;
         if (!request.hasAddress()) {
-            runStep(
+            runPlan(
                     operator,
-                    createChanges().planRemoval(kind, request.getIndex()),
+                    changes -> changes.planRemoval(kind, request.getIndex()),
                     kind.getName(request.getIndex()) + " is removed",
                     reply);
             return;
@@ -82,23 +89,51 @@ final class MemberOperations {
         NodeAddress address = parseAddress(request.getAddress());
         int index = request.hasIndex() ? request.getIndex() : createChanges().findIndex(kind, address);
         String outcome = kind.getName(index) + " at " + address + " is a member";
-        MemberChanges.Step step = createChanges().planAddition(kind, index, address);
-        if (!(step instanceof MemberChanges.Commit)
+        Function<MemberChanges, MemberChanges.Step> planner = changes -> changes.planAddition(kind, index, address);
+        if (!(planner.apply(createChanges()) instanceof MemberChanges.Commit)
                 || context.members().getMembers().getList(kind).contains(index)) {
-            runStep(operator, step, outcome, reply);
+            runPlan(operator, planner, outcome, reply);
             return;
         }
         // A name is used only once, so none is spent on a mistyped address or on another node.
         var _ = (kind == MemberKind.SERVER ? probeServer(index, address) : probeJournalNode(index, address))
                 .thenAccept(obstacle -> context.getApplyLoop().execute(() -> {
                     if (editLog.isOpen()) {
-                        runStep(
-                                operator,
-                                obstacle.orElseGet(() -> createChanges().planAddition(kind, index, address)),
-                                outcome,
-                                reply);
+                        runPlan(operator, obstacle.isPresent() ? _ -> obstacle.get() : planner, outcome, reply);
                     }
                 }));
+    }
+
+    /** A change cannot be undone without a majority of the new voters, so that majority must first sync a probe record. */
+    private void runPlan(
+            Operator operator,
+            Function<MemberChanges, MemberChanges.Step> planner,
+            String outcome,
+            Reply<MemberProgress> reply) {
+        MemberChanges.Step step = planner.apply(createChanges());
+        if (step instanceof MemberChanges.Commit && !changeUncommitted) {
+            long probeId = RepairOperations.appendProbeRecord(editLog);
+            awaitVoters(
+                    () -> planner.apply(new MemberChanges(journal.getMemberStatus(), context.serverIndex(), probeId)),
+                    SYNC_POLL_COUNT,
+                    confirmedStep -> runStep(operator, confirmedStep, outcome, reply));
+        } else {
+            runStep(operator, step, outcome, reply);
+        }
+    }
+
+    private void awaitVoters(
+            Supplier<MemberChanges.Step> planner, int remainingPollCount, Consumer<MemberChanges.Step> callback) {
+        if (!editLog.isOpen()) {
+            return;
+        }
+        MemberChanges.Step step = planner.get();
+        if (step instanceof MemberChanges.Refuse && remainingPollCount > 0) {
+            context.getApplyLoop()
+                    .schedule(SYNC_POLL_INTERVAL, () -> awaitVoters(planner, remainingPollCount - 1, callback));
+        } else {
+            callback.accept(step);
+        }
     }
 
     private void runStep(Operator operator, MemberChanges.Step step, String outcome, Reply<MemberProgress> reply) {

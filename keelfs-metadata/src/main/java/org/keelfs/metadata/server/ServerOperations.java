@@ -73,8 +73,12 @@ final class ServerOperations {
                 .setSnapshotTableBytes(visible.snapshotTableBytes())
                 .setWatchedPathCount(visible.watchedPathCount());
         if (checkpoints != null) {
-            status.setRole(getLoadedRole(instance)).setCheckpointTransactionId(checkpoints.getNewestTransactionId());
+            status.setRole(getLoadedRole(instance));
         }
+        // The scheduler lists the checkpoints only at its first poll, and the nodes' reports can be a tick behind it.
+        status.setCheckpointTransactionId(Math.max(
+                checkpoints == null ? 0 : checkpoints.getNewestTransactionId(),
+                instance.getJournal().getStatus().getCheckpointTransactionId()));
         if (context.members().getMembers().getVersion() > 0) {
             status.setMembership(context.members().getMembers().membership());
         }
@@ -129,7 +133,8 @@ final class ServerOperations {
                     .setName("journal-" + node.index())
                     .setState(node.state().name())
                     .setPromisedEpoch(node.promisedEpoch())
-                    .setLastTransactionId(node.lastTransactionId());
+                    .setLastTransactionId(node.lastTransactionId())
+                    .setCheckpointMissing(node.checkpointMissing());
         }
     }
 

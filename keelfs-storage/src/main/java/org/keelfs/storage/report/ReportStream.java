@@ -157,6 +157,10 @@ final class ReportStream {
                         .ifPresent(volume ->
                                 context.readGate().applyVerdict(volume.volumeIndex(), message.getFullReportVerdict()));
             case RECHECK_RESULT -> context.readGate().applyRecheckResult(message.getRecheckResult());
+            case PROBE_NUMBER ->
+                queueMarker(
+                        changeLog.getLastSequence(),
+                        NodeReportMessage.newBuilder().setAnsweredProbeNumber(message.getProbeNumber()));
             case WELCOME -> {}
             case MESSAGE_NOT_SET -> throw new ProtocolViolationException("report message is empty");
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.BalancerOperations;
@@ -108,7 +109,10 @@ final class OperatorActions {
     }
 
     void declareBlocksLost() {
-        submit(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        submit(
+                RepairOperations.PREVIEW_BLOCK_LOSS,
+                Empty.getDefaultInstance(),
+                preview -> submit(RepairOperations.DECLARE_BLOCKS_LOST, preview.getLosses()));
     }
 
     void declareNodeLost(SimulatedNode node) {
@@ -140,9 +144,14 @@ final class OperatorActions {
     }
 
     private <Q extends Message, R extends Message> boolean submit(AdminOperation<Q, R> operation, Q request) {
+        return submit(operation, request, _ -> {});
+    }
+
+    private <Q extends Message, R extends Message> boolean submit(
+            AdminOperation<Q, R> operation, Q request, Consumer<R> callback) {
         MetadataServer server = cluster.findServer(cluster.guessActiveServer());
         if (server != null) {
-            server.getAdminService().submit(OPERATOR, operation, request, new CallbackReply<>(_ -> {}, _ -> {}));
+            server.getAdminService().submit(OPERATOR, operation, request, new CallbackReply<>(callback, _ -> {}));
         }
         return server != null;
     }

@@ -263,7 +263,7 @@ class BlockRecoveryTest {
                         .getSummary())
                 .contains("0 blocks have no reported replica", "1 open blocks cannot be recovered");
         assertThat(isClosed()).isFalse();
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(5);
 
         assertClosedWithLength(1400);

@@ -2,16 +2,18 @@ package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.BlockLossPreview;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -28,6 +30,7 @@ class PrefixSalvageTest {
 
     private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
     private OpenFile file;
+    private @Nullable BlockLossPreview lastPreview;
 
     @ParameterizedTest
     @CsvSource({
@@ -154,12 +157,16 @@ class PrefixSalvageTest {
     }
 
     private String previewLoss() {
-        return cluster.callAdmin(RepairOperations.PREVIEW_BLOCK_LOSS, Empty.getDefaultInstance())
-                .getSummary();
+        lastPreview = cluster.previewBlockLoss();
+        return lastPreview.getSummary();
     }
 
     private void acceptLoss() {
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.callAdmin(
+                RepairOperations.DECLARE_BLOCKS_LOST,
+                Objects.requireNonNullElseGet(lastPreview, cluster::previewBlockLoss)
+                        .getLosses());
+        lastPreview = null;
         cluster.runSeconds(15);
     }
 }

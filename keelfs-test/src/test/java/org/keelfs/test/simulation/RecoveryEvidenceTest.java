@@ -3,7 +3,6 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -1224,7 +1223,7 @@ class RecoveryEvidenceTest {
     }
 
     private void acceptLoss() {
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(5);
     }
 }

@@ -3,7 +3,6 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.report.ReportProtocols;
-import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
@@ -343,7 +341,7 @@ class RepairProgressTest {
         cluster.runSeconds(10);
         assertThat(cluster.getNodeState(holder)).isEqualTo(StorageNodeStatus.State.DRAINING);
 
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(10);
         assertThat(cluster.getNodeState(holder)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
     }

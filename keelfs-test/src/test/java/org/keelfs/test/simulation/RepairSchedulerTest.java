@@ -3,7 +3,6 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -250,7 +249,7 @@ class RepairSchedulerTest {
         cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, node);
         cluster.runSeconds(5);
 
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(5);
 
         assertThat(cluster.getNodeState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
-import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;
@@ -305,7 +304,7 @@ class RestoreClosedFilesTest extends RestoreFixture {
 
         startRestore(backup);
         cluster.runSeconds(15);
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(60);
 
         assertFile("/file", blockId, BLOCK_LENGTH, 1);

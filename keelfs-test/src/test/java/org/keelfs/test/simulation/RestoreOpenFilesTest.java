@@ -96,7 +96,7 @@ class RestoreOpenFilesTest extends RestoreFixture {
 
         assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
         assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("no pipeline member has a replica");
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(15);
         cluster.assertClosedWithLength("/open", 0);
     }
@@ -220,7 +220,7 @@ class RestoreOpenFilesTest extends RestoreFixture {
         cluster.runSeconds(15);
         assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("700", "a lost volume of storage-1");
 
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(15);
 
         assertFile("/open", file.block().blockId(), 700, 2);
@@ -275,7 +275,7 @@ class RestoreOpenFilesTest extends RestoreFixture {
 
         restoreBackup(backup);
         cluster.runSeconds(15);
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(60);
 
         assertFile("/open", blockId, 1024, 1);

@@ -2,6 +2,7 @@ package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.admin.Operator;
 import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.BlockLossPreview;
 import org.keelfs.metadata.admin.proto.BlockReportRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.NodeSelection;
@@ -194,6 +196,14 @@ final class ScriptedCluster {
                         .setNodes(NodeSelection.newBuilder().addNodeNames(node.getName()))
                         .setMaintenanceWindowMillis(Duration.ofMinutes(2).toMillis())
                         .build());
+    }
+
+    BlockLossPreview previewBlockLoss() {
+        return callAdmin(RepairOperations.PREVIEW_BLOCK_LOSS, Empty.getDefaultInstance());
+    }
+
+    void declareBlocksLost() {
+        callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, previewBlockLoss().getLosses());
     }
 
     void killAndDeclareLost(SimulatedNode... machines) {

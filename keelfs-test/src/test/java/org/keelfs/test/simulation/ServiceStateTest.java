@@ -5,7 +5,6 @@ import static org.keelfs.metadata.admin.proto.NodeActionRequest.Action.START_DEC
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 import static org.keelfs.test.simulation.ScriptedCluster.WRITER;
 
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,7 +79,7 @@ class ServiceStateTest {
         cluster.runSeconds(10);
         if (losesMember) {
             // The lost member may have had appended bytes.
-            cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+            cluster.declareBlocksLost();
         }
         cluster.runSeconds(60);
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
@@ -273,7 +272,7 @@ class ServiceStateTest {
         cluster.runSeconds(30);
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
 
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         cluster.runSeconds(5);
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
     }
@@ -332,7 +331,7 @@ class ServiceStateTest {
         assertThat(report.getWaitingBlocks()).isEqualTo(1);
         assertThat(report.getWaitingSingleReplicaBlocks()).isEqualTo(1);
 
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         assertThat(cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, request).getWaitingBlocks())
                 .isZero();
     }
@@ -415,7 +414,7 @@ class ServiceStateTest {
         cluster.writeFile("/file", 1, 0);
         cluster.killAndDeclareLost(firstNode);
         cluster.runSeconds(1);
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.declareBlocksLost();
         assertThat(cluster.getStatus().getBlockCount()).isZero();
         cluster.nodes.startNode(firstNode);
         cluster.runSeconds(5);
