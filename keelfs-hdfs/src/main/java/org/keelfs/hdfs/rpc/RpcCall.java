@@ -30,6 +30,9 @@ public final class RpcCall {
     /** The index in its connection's pending calls, or -1. Network thread only. */
     int pendingIndex = -1;
 
+    /** The result of {@link CallWindow#addCall}. Network thread only. */
+    int windowGeneration;
+
     /** Network thread only. */
     ResponseWriter.@Nullable Response preparedResponse;
 

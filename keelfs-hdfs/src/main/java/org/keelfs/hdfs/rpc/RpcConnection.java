@@ -85,6 +85,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
     private final CallScheduler scheduler;
     private final ResponseWriter responses;
     private final RpcHandshake handshake;
+    private final CallWindow window;
 
     /** Calls in flight that wait to be computed again. They go before new calls. */
     private final Queue<Runnable> resumedCalls = new ArrayDeque<>(0);
@@ -127,6 +128,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         this.limits = limits;
         this.scheduler = scheduler;
         handshake = new RpcHandshake(channel, limits);
+        window = new CallWindow(limits, channel.eventLoop(), this::requestTurn);
         responses = new ResponseWriter(channel, this);
         account = scheduler.addConnection(user, this);
     }
@@ -249,7 +251,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         } else if (reservedFrameBytes > 0) {
             return input.isReadable(reservedFrameBytes);
         } else if (!input.isReadable(Integer.BYTES)
-                || pendingCalls.size() >= limits.maxCallsPerConnection()
+                || window.isFull()
                 || requestBytes - (long) pendingCalls.size() * CALL_OVERHEAD_BYTES >= limits.maxFrameBytes()) {
             return false;
         }
@@ -367,6 +369,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         RpcCall call = new RpcCall(this, header, length);
         call.pendingIndex = pendingCalls.size();
         pendingCalls.add(call);
+        call.windowGeneration = window.addCall();
         addRequestBytes(length + CALL_OVERHEAD_BYTES);
         RpcProtocol protocol = protocols.get(target.getDeclaringClassProtocolName());
         if (protocol == null) {
@@ -426,6 +429,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
                 lastCall.pendingIndex = call.pendingIndex;
             }
             call.pendingIndex = -1;
+            window.removeCall(call.windowGeneration);
         }
     }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param maxFrameBytes a larger request closes its connection; a connection whose unanswered
  *     requests total this many bytes is not read
  * @param maxCallsPerConnection a connection with this many unanswered calls is not read
+ * @param waitingCallDelay if such a connection gets no answer for this long, its calls no longer count towards that limit
  * @param maxConnections further connections are closed at once
  * @param handshakeTimeout a connection that has not sent its context by then is closed
  * @param bufferBytes the memory for all unanswered requests and unsent responses
@@ -16,6 +17,7 @@ import java.time.Duration;
 public record RpcLimits(
         int maxFrameBytes,
         int maxCallsPerConnection,
+        Duration waitingCallDelay,
         int maxConnections,
         Duration handshakeTimeout,
         long bufferBytes,

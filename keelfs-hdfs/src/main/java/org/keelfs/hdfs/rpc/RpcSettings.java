@@ -27,6 +27,12 @@ public final class RpcSettings {
             100_000,
             "A connection with this many unanswered calls is not read, so that one client cannot starve the others.");
 
+    static final ConfigKey<Duration> WAITING_CALL_DELAY = ConfigKey.ofPositiveDuration(
+            "rpc.waiting-call-delay",
+            "200ms",
+            "If a connection at rpc.max-calls-per-connection gets no answer for this long, its calls wait for another"
+                    + " process, and no longer count towards that limit.");
+
     static final ConfigKey<Integer> MAX_CONNECTIONS = ConfigKey.ofInt(
             "rpc.max-connections", 30_000, 1, 1_000_000, "Further Hadoop RPC connections are closed at once.");
 
@@ -55,6 +61,7 @@ public final class RpcSettings {
             THREADS,
             MAX_REQUEST_SIZE,
             MAX_CALLS_PER_CONNECTION,
+            WAITING_CALL_DELAY,
             MAX_CONNECTIONS,
             HANDSHAKE_TIMEOUT,
             BUFFER_MEMORY,
@@ -66,6 +73,7 @@ public final class RpcSettings {
         return new RpcLimits(
                 (int) Math.min(configuration.get(MAX_REQUEST_SIZE), 1 << 30),
                 configuration.get(MAX_CALLS_PER_CONNECTION),
+                configuration.get(WAITING_CALL_DELAY),
                 configuration.get(MAX_CONNECTIONS),
                 configuration.get(HANDSHAKE_TIMEOUT),
                 configuration.get(BUFFER_MEMORY),

@@ -177,7 +177,7 @@ class RpcServerTest {
 
     @Test
     void stopsDecodingAtCallLimitAndResumesAfterResponse() throws Exception {
-        startServer(Map.of("rpc.max-calls-per-connection", "2"));
+        startServer(Map.of("rpc.max-calls-per-connection", "2", "rpc.waiting-call-delay", "1h"));
         RawRpcClient greedyClient = connect().sendHandshake("ana");
         greedyClient.sendBytes(encodeCalls(3, "hold", ""));
         heldCalls.take();
@@ -190,6 +190,18 @@ class RpcServerTest {
         secondCall.respond(StringValue::getDefaultInstance);
         assertThat(greedyClient.readResponse().header().getCallId()).isEqualTo(1);
         assertThat(heldCalls.take().getHeader().getCallId()).isEqualTo(2);
+    }
+
+    @Test
+    void waitingCallsBlockNoLaterCallOfTheirConnection() throws Exception {
+        startServer(Map.of("rpc.max-calls-per-connection", "2"));
+        RawRpcClient client = connect().sendHandshake("ana");
+
+        client.sendBytes(encodeCalls(5, "hold", ""));
+        client.sendBytes(encodeCall(5, "large", ""));
+
+        assertThat(client.readResponse().header().getCallId()).isEqualTo(5);
+        assertThat(heldCalls).hasSize(5);
     }
 
     @Test
