@@ -1,5 +1,6 @@
 package org.keelfs.test.journal;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -30,9 +31,12 @@ public final class FixtureWriter {
     static final String LOGGED_SHARED_PATH = "/logged-shared";
     static final String CHECKPOINTED_BUCKET = "checkpointed-bucket";
     static final String LOGGED_BUCKET = "logged-bucket";
-    static final String BACKUP_NAME = "backup";
+    static final UploadedObjects LOGGED_OBJECTS = new UploadedObjects("logged");
+static final String BACKUP_NAME = "backup";
 
-    /** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
+    private static final Set<NodeKind> STORED_KINDS = Set.of(NodeKind.JOURNAL_NODE, NodeKind.METADATA_SERVER, NodeKind.STORAGE_NODE);
+
+/** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
     private static final int FIRST_RESTORE_EPOCH = 1000;
 
     private FixtureWriter() {}
@@ -58,7 +62,7 @@ public final class FixtureWriter {
             cluster.runSuccessfully("admin", "checkpoint");
             assertThat(cluster.writeFiles(1)).isEqualTo(REPLACED_FILE);
             restoreSealedFiles(cluster, LOGGED_SEALED_PATH, directory, 2 * FIRST_RESTORE_EPOCH);
-            new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
+            logRareRecords(cluster); nodes.addS3Gateway(0); LOGGED_OBJECTS.write(nodes); new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
             new SharedDirectory(cluster.fileSystem, LOGGED_SHARED_PATH).write();
             new SnapshottedBucket(cluster.fileSystem, LOGGED_BUCKET).write(cluster);
             cluster.runSuccessfully("admin", "balancer", "stop");
@@ -67,7 +71,7 @@ public final class FixtureWriter {
             nodes.stop();
             copyTree(directory.resolve(BACKUP_NAME), archive.getPath(BACKUP_NAME));
             for (NodeProcess node : nodes.getNodes()) {
-                if (node.getKind() != NodeKind.ROUTER) {
+                if (STORED_KINDS.contains(node.getKind())) {
                     copyTree(node.getDataDirectory(), archive.getPath(node.getName()));
                 }
             }
@@ -75,6 +79,39 @@ public final class FixtureWriter {
         PathUtils.deleteDirectory(directory);
         // Hadoop's shutdown hook would try to close the open files on the stopped cluster.
         Runtime.getRuntime().halt(0);
+    }
+
+    /** Logs the records of repair, recovery and operators, so that the next release replays them. */
+    private static void logRareRecords(JournalCluster cluster) throws IOException, MissingEventsException {
+        DistributedFileSystem fileSystem = (DistributedFileSystem) cluster.fileSystem;
+        var target = new org.apache.hadoop.fs.Path("/rare/target");
+        var source = new org.apache.hadoop.fs.Path("/rare/source");
+        try (var output = fileSystem.create(target)) {
+            output.write(new byte[700]);
+        }
+        var unclosed = fileSystem.create(source);
+        unclosed.write(new byte[700]);
+        unclosed.hsync();
+        await().atMost(JournalCluster.TIMEOUT).until(() -> fileSystem.recoverLease(source));
+        fileSystem.concat(target, new org.apache.hadoop.fs.Path[] {source});
+        fileSystem.getInotifyEventStream().poll();
+        for (short replication : new short[] {1, 3}) {
+            fileSystem.setReplication(target, replication);
+            await().atMost(JournalCluster.TIMEOUT)
+                    .until(() -> fileSystem.getFileBlockLocations(target, 0, 1)[0].getHosts().length == replication);
+        }
+        runAction(cluster, "safemode", "enter");
+        runAction(cluster, "safemode", "leave", "--yes");
+        runAction(cluster, "maintenance", "start", "storage-1", "--window=1h");
+        runAction(cluster, "maintenance", "end", "storage-1");
+        cluster.nodes.kill("storage-2");
+        await().atMost(JournalCluster.TIMEOUT).untilAsserted(() -> runAction(cluster, "declare-lost", "storage-2", "--yes"));
+        cluster.nodes.restart("storage-2");
+        cluster.runSuccessfully("admin", "wait-healthy");
+    }
+
+    private static void runAction(JournalCluster cluster, String... arguments) {
+        cluster.runSuccessfully(Stream.of(List.of("admin"), List.of(arguments), List.of("--reason", "fixture")).flatMap(List::stream).toArray(String[]::new));
     }
 
     /** Logs a restore of {@link SealedFiles} in {@code root}. The discarded history appends to every file of {@code cluster}. */
