@@ -342,6 +342,28 @@ class ForeignDirectoryTest {
     }
 
     @Test
+    void migratedNodeAdoptsMountedCheckpointsOnlyAfterTheOperatorHasIdentifiedThem() throws IOException {
+        SimulatedDisk disk = thirdNode.getDisk();
+        Path subdirectory = SimulatedJournal.DIRECTORY.resolve("checkpoints");
+        thirdNode.crash();
+        for (Path file : cluster.findFiles(2, "owner")) {
+            disk.delete(file);
+        }
+        CheckpointDirectory.open(disk, subdirectory)
+                .write(new Checkpoint(1_000, ByteString.EMPTY, List.of("a")), ByteString::copyFromUtf8);
+        disk.addMountPoint(subdirectory);
+
+        assertThatThrownBy(() -> cluster.startJournalNode(2))
+                .hasMessageContaining(subdirectory + " holds checkpoints, but no file 'owner'");
+
+        thirdNode.crash();
+        Path ownerFile = SimulatedJournal.DIRECTORY.resolve("owner");
+        RecordFile.VERSIONED.writeRecord(disk, subdirectory.resolve("owner"), RecordFile.VERSIONED.readRecord(disk, ownerFile, StoredNodeState.parser()));
+        cluster.startJournalNode(2);
+        assertThat(cluster.getNodeStatus(2).checkpointTransactionId()).isEqualTo(1_000);
+    }
+
+    @Test
     void nodeKeepsItsCheckpointsAtTheFirstStartAfterAnUpgrade() throws IOException {
         cluster.writeRecords(1);
         cluster.simulation.awaitResult(cluster.awaitActiveServer().writeCheckpoint());

@@ -54,6 +54,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<Path, Integer> hangRatiosByPath = new TreeMap<>();
     private final Map<FileContents, Long> badSectorPositions = new HashMap<>();
     private Directory root = new Directory();
+    private final Set<Path> mountPoints = new HashSet<>();
     private Consumer<Path> changeListener = _ -> {};
     private int processGeneration;
     private int inodeCount;
@@ -299,6 +300,15 @@ public final class SimulatedDisk implements Disk {
     /** Sets what is told the path of each change or sync before it happens; for an open file, its path when opened. */
     public void setChangeListener(Consumer<Path> listener) {
         changeListener = listener;
+    }
+
+    /** Makes a held {@code directory} report that it is a mount point. */
+    public void addMountPoint(Path directory) {
+        mountPoints.add(directory);
+    }
+
+    boolean isMountPoint(Path directory) {
+        return mountPoints.contains(directory);
     }
 
     /** Durably removes the contents of {@code directory}, as if its device was replaced. */

@@ -31,8 +31,9 @@ final class SimulatedHeldDirectory implements HeldDirectory {
         return hasMoved() || subdirectories.values().stream().anyMatch(SimulatedHeldDirectory::hasMoved);
     }
 
-    @Override
-    public HeldDirectory holdDirectory(Path directory) throws IOException {
+    @Override public boolean isMountPoint() { return disk.isMountPoint(root); }
+
+ @Override public HeldDirectory holdDirectory(Path directory) throws IOException {
         return disk.holdDirectory(locatePath(directory));
     }
 

@@ -18,6 +18,11 @@ public interface HeldDirectory extends Disk, Closeable {
      */
     boolean isReplaced() throws IOException;
 
+    /** Returns whether this directory is on another mount than its parent. */
+    default boolean isMountPoint() throws IOException {
+        return false;
+    }
+
     /**
      * Holds the existing {@code directories} too, until {@link #close}. Later calls reach their entries through them, and so
      * follow no mount at or above them.

@@ -91,6 +91,13 @@ public final class LocalHeldDirectory implements HeldDirectory {
     }
 
     @Override
+    public boolean isMountPoint() throws IOException {
+        try (LocalHeldDirectory parent = new LocalHeldDirectory(root.resolve(".."), descriptorPath.resolve(".."))) {
+            return !parent.readMountId().equals(readMountId());
+        }
+    }
+
+    @Override
     public synchronized LocalHeldDirectory holdDirectory(Path directory) throws IOException {
         LocalHeldDirectory subdirectory =
                 runOperation(directory, path -> new LocalHeldDirectory(directory, descriptorPath.resolve(path)));

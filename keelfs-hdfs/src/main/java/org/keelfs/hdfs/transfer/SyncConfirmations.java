@@ -7,7 +7,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 /**
  * Which connections of a pipeline member carry {@linkplain Packet#createConfirmation confirmations}. An ack tells a member that the later
  * members have synced, and a confirmation that the earlier ones have. It needs both before it shows readers a length. A member offers
- * confirmations in its request, and sends them only if the response accepts them, which that of feature version 3 does not.
+ * confirmations in its request, and sends them only if the response accepts them.
  *
  * @param received whether the previous member sends confirmations
  * @param sent whether the next member expects confirmations

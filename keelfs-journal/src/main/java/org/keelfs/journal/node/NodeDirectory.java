@@ -98,16 +98,17 @@ final class NodeDirectory {
      * Holds a subdirectory, which can be the mount point of a disk of its own. It creates a missing one, and changes no other.
      *
      * @throws IOException if its owner file differs from this directory's, or is missing beside checkpoints, which do not name
-     *     their file system. Only a directory of an earlier release has no owner file itself.
+     *     their file system. A directory of feature version 1 to 3 has no owner file itself, and adopts only the checkpoints on its
+     *     own mount.
      */
     HeldDirectory holdSubdirectory(Path subdirectory, StoredNodeStateOrBuilder state) throws IOException {
         disk.createDirectories(subdirectory);
         HeldDirectory held = disk.holdDirectory(subdirectory);
         Optional<StoredNodeState> owner = readOwner(held, subdirectory);
         if (!held.exists(subdirectory.resolve(OWNER_FILE_NAME))
-                && disk.exists(path.resolve(OWNER_FILE_NAME))
-                && CheckpointDirectory.containsCheckpoint(held, subdirectory)) {
-            held.close();
+                && CheckpointDirectory.containsCheckpoint(held, subdirectory) && (disk.exists(path.resolve(OWNER_FILE_NAME)) || held.isMountPoint())) { held.close();
+// The remedy needs this file.
+ writeOwner(disk, path, loadOwner(state));
             throw new IOException(subdirectory + " holds checkpoints, but no file '" + OWNER_FILE_NAME
                     + "', so they may be another cluster's. Mount this node's own disk there, or an empty one."
                     + " If they are this node's, copy " + path.resolve(OWNER_FILE_NAME) + " there.");

@@ -88,7 +88,7 @@ public final class Blockers {
                         "No server can be elected: an old, copied or damaged disk cannot be ruled out on "
                                 + String.join(", ", unverified)
                                 + " while " + String.join(", ", unreachable)
-                                + " is missing. A metadata server that has lost its directory verifies no node. The servers verify a restarted node only if all of them run, and not after a torn write or, before feature version 4, a change of its IP address.",
+                                + " is missing. A metadata server that has lost its directory verifies no node. The servers verify a restarted node only if all of them run, and not after a torn write.",
                         "Start the missing journal nodes, and every metadata server. If one is gone, and no running journal node or metadata server is on a copy of an old disk, run 'keelfs admin trust-journal'."));
     }
 

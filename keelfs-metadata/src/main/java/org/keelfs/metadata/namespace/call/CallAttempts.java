@@ -180,7 +180,7 @@ public final class CallAttempts {
             }
             call.setOutcomeUnknown(deferred && !earlierAttemptsEnded);
         } else if (retryCount < 0 && context.origin().connectionId() == 0) {
-            // Before finalization, another router may have sent its first attempt and then redirected the client.
+            // Without a connection id, another router may have sent its first attempt.
             appendFence(call, context.createIdentity(), 0);
             call.setOutcomeUnknown(deferred);
         }

@@ -238,8 +238,7 @@ public final class LeaseManager {
     private boolean recoverFile(Lease lease, Function<NamespaceEdit.Builder, CallOutcome> editAppender) {
         int file = lease.getInode();
         long blockId = blocks.findOpenBlock(file);
-        // A block that was open in a restored backup gets no new stamp. The restore seals it, from feature version 4
-        // on.
+        // A block that was open in a restored backup gets no new stamp. The restore seals it.
         if (blockId != 0
                 && (recoveringBlockIds.contains(blockId) || lease.getRestored() || blocks.wasOpenAtBackup(blockId))) {
             return false;
