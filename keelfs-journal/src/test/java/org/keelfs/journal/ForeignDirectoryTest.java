@@ -53,9 +53,10 @@ class ForeignDirectoryTest {
 
     @Test
     @ExpectedToFail(
-            value = "Before finalization, one journal directory of another file system replaces the majority's log",
+            value =
+                    "While data of feature version 1 or 2 is migrated, one journal directory of another file system replaces the majority's log",
             failure = "checkpoint of journal-0")
-    void majorityKeepsItsLogBesideAForeignDirectoryBeforeFinalization() {
+    void majorityKeepsItsLogBesideAForeignDirectoryWithoutNamespaceIds() {
         SimulatedJournal unfinalized = startCluster(0);
         unfinalized.writeRecords(20);
         SimulatedNode machine = unfinalized.journalMachines.get(2);
@@ -358,7 +359,10 @@ class ForeignDirectoryTest {
 
         thirdNode.crash();
         Path ownerFile = SimulatedJournal.DIRECTORY.resolve("owner");
-        RecordFile.VERSIONED.writeRecord(disk, subdirectory.resolve("owner"), RecordFile.VERSIONED.readRecord(disk, ownerFile, StoredNodeState.parser()));
+        RecordFile.VERSIONED.writeRecord(
+                disk,
+                subdirectory.resolve("owner"),
+                RecordFile.VERSIONED.readRecord(disk, ownerFile, StoredNodeState.parser()));
         cluster.startJournalNode(2);
         assertThat(cluster.getNodeStatus(2).checkpointTransactionId()).isEqualTo(1_000);
     }

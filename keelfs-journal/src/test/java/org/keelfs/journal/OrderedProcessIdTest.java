@@ -42,7 +42,6 @@ class OrderedProcessIdTest extends DuplicateIdentityTest {
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
     }
 
-    @Override
     @Test
     void returningServerThatNamesAProcessOfAReplacedDiskIsElectedByTwoNodes() {
         replaceDiskWhileOnlyTheSecondServerKnowsItsProcess();

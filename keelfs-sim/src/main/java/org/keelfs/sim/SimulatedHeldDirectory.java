@@ -31,9 +31,13 @@ final class SimulatedHeldDirectory implements HeldDirectory {
         return hasMoved() || subdirectories.values().stream().anyMatch(SimulatedHeldDirectory::hasMoved);
     }
 
-    @Override public boolean isMountPoint() { return disk.isMountPoint(root); }
+    @Override
+    public boolean isMountPoint() {
+        return disk.isMountPoint(root);
+    }
 
- @Override public HeldDirectory holdDirectory(Path directory) throws IOException {
+    @Override
+    public HeldDirectory holdDirectory(Path directory) throws IOException {
         return disk.holdDirectory(locatePath(directory));
     }
 

@@ -106,9 +106,11 @@ final class NodeDirectory {
         HeldDirectory held = disk.holdDirectory(subdirectory);
         Optional<StoredNodeState> owner = readOwner(held, subdirectory);
         if (!held.exists(subdirectory.resolve(OWNER_FILE_NAME))
-                && CheckpointDirectory.containsCheckpoint(held, subdirectory) && (disk.exists(path.resolve(OWNER_FILE_NAME)) || held.isMountPoint())) { held.close();
-// The remedy needs this file.
- writeOwner(disk, path, loadOwner(state));
+                && CheckpointDirectory.containsCheckpoint(held, subdirectory)
+                && (disk.exists(path.resolve(OWNER_FILE_NAME)) || held.isMountPoint())) {
+            held.close();
+            // The remedy needs this file.
+            writeOwner(disk, path, loadOwner(state));
             throw new IOException(subdirectory + " holds checkpoints, but no file '" + OWNER_FILE_NAME
                     + "', so they may be another cluster's. Mount this node's own disk there, or an empty one."
                     + " If they are this node's, copy " + path.resolve(OWNER_FILE_NAME) + " there.");

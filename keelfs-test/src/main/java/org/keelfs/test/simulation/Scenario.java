@@ -211,6 +211,7 @@ public final class Scenario implements SeededScenario {
             checkSnapshots(client, snapshots);
         }
         awaitProgress("the trash to expire", () -> {
+            // Nothing expires before an upgrade is finalized.
             operator.finalizeUpgrade();
             return workload.getSharingWorkload().checkTrash();
         });

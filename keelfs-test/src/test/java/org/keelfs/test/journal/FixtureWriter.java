@@ -1,6 +1,5 @@
 package org.keelfs.test.journal;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -32,11 +32,12 @@ public final class FixtureWriter {
     static final String CHECKPOINTED_BUCKET = "checkpointed-bucket";
     static final String LOGGED_BUCKET = "logged-bucket";
     static final UploadedObjects LOGGED_OBJECTS = new UploadedObjects("logged");
-static final String BACKUP_NAME = "backup";
+    static final String BACKUP_NAME = "backup";
 
-    private static final Set<NodeKind> STORED_KINDS = Set.of(NodeKind.JOURNAL_NODE, NodeKind.METADATA_SERVER, NodeKind.STORAGE_NODE);
+    private static final Set<NodeKind> STORED_KINDS =
+            Set.of(NodeKind.JOURNAL_NODE, NodeKind.METADATA_SERVER, NodeKind.STORAGE_NODE);
 
-/** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
+    /** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
     private static final int FIRST_RESTORE_EPOCH = 1000;
 
     private FixtureWriter() {}
@@ -62,7 +63,10 @@ static final String BACKUP_NAME = "backup";
             cluster.runSuccessfully("admin", "checkpoint");
             assertThat(cluster.writeFiles(1)).isEqualTo(REPLACED_FILE);
             restoreSealedFiles(cluster, LOGGED_SEALED_PATH, directory, 2 * FIRST_RESTORE_EPOCH);
-            logRareRecords(cluster); nodes.addS3Gateway(0); LOGGED_OBJECTS.write(nodes); new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
+            logRareRecords(cluster);
+            nodes.addS3Gateway(0);
+            LOGGED_OBJECTS.write(nodes);
+            new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
             new SharedDirectory(cluster.fileSystem, LOGGED_SHARED_PATH).write();
             new SnapshottedBucket(cluster.fileSystem, LOGGED_BUCKET).write(cluster);
             cluster.runSuccessfully("admin", "balancer", "stop");
@@ -105,13 +109,16 @@ static final String BACKUP_NAME = "backup";
         runAction(cluster, "maintenance", "start", "storage-1", "--window=1h");
         runAction(cluster, "maintenance", "end", "storage-1");
         cluster.nodes.kill("storage-2");
-        await().atMost(JournalCluster.TIMEOUT).untilAsserted(() -> runAction(cluster, "declare-lost", "storage-2", "--yes"));
+        await().atMost(JournalCluster.TIMEOUT)
+                .untilAsserted(() -> runAction(cluster, "declare-lost", "storage-2", "--yes"));
         cluster.nodes.restart("storage-2");
         cluster.runSuccessfully("admin", "wait-healthy");
     }
 
     private static void runAction(JournalCluster cluster, String... arguments) {
-        cluster.runSuccessfully(Stream.of(List.of("admin"), List.of(arguments), List.of("--reason", "fixture")).flatMap(List::stream).toArray(String[]::new));
+        cluster.runSuccessfully(Stream.of(List.of("admin"), List.of(arguments), List.of("--reason", "fixture"))
+                .flatMap(List::stream)
+                .toArray(String[]::new));
     }
 
     /** Logs a restore of {@link SealedFiles} in {@code root}. The discarded history appends to every file of {@code cluster}. */

@@ -206,7 +206,8 @@ class StoredDataIT {
                 new SealedFiles(fileSystem, FixtureWriter.CHECKPOINTED_SEALED_PATH).verify();
                 new SealedFiles(fileSystem, FixtureWriter.LOGGED_SEALED_PATH).verify();
                 new SnapshottedBucket(fileSystem, FixtureWriter.CHECKPOINTED_BUCKET).verify(cluster);
-                new SnapshottedBucket(fileSystem, FixtureWriter.LOGGED_BUCKET).verify(cluster); FixtureWriter.LOGGED_OBJECTS.verify(fileSystem);
+                new SnapshottedBucket(fileSystem, FixtureWriter.LOGGED_BUCKET).verify(cluster);
+                FixtureWriter.LOGGED_OBJECTS.verify(fileSystem);
             }
             if (!FIXTURES_WITHOUT_REPLACED_FILE.contains(fixture.getFileName().toString())) {
                 try (var input = fileSystem.open(FixtureWriter.REPLACED_FILE)) {

@@ -52,11 +52,17 @@ public record UploadedObjects(String prefix) {
     }
 
     private static void uploadPart(S3Client s3, String key, boolean completes) {
-        String uploadId = s3.createMultipartUpload(create -> create.bucket(BUCKET).key(key)).uploadId();
-        String etag = s3.uploadPart(part -> part.bucket(BUCKET).key(key).uploadId(uploadId).partNumber(1), createBody(PART_LENGTH)).eTag();
+        String uploadId = s3.createMultipartUpload(
+                        create -> create.bucket(BUCKET).key(key))
+                .uploadId();
+        String etag = s3.uploadPart(
+                        part -> part.bucket(BUCKET).key(key).uploadId(uploadId).partNumber(1), createBody(PART_LENGTH))
+                .eTag();
         if (completes) {
-            CompletedPart part = CompletedPart.builder().partNumber(1).eTag(etag).build();
-            s3.completeMultipartUpload(complete -> complete.bucket(BUCKET).key(key).uploadId(uploadId).multipartUpload(upload -> upload.parts(part)));
+            CompletedPart part =
+                    CompletedPart.builder().partNumber(1).eTag(etag).build();
+            s3.completeMultipartUpload(complete ->
+                    complete.bucket(BUCKET).key(key).uploadId(uploadId).multipartUpload(upload -> upload.parts(part)));
         }
     }
 

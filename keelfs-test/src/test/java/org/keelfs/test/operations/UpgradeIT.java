@@ -1,6 +1,5 @@
 package org.keelfs.test.operations;
 
-import org.keelfs.test.journal.UploadedObjects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
@@ -40,6 +39,7 @@ import org.keelfs.test.blackbox.history.JsonLines;
 import org.keelfs.test.blackbox.history.Operation;
 import org.keelfs.test.blackbox.workload.Workload;
 import org.keelfs.test.journal.StoredContents;
+import org.keelfs.test.journal.UploadedObjects;
 
 /** Upgrades a cluster of the previous release's binaries under load and faults, rolls it back, and finalizes it. */
 @Timeout(1200)
@@ -81,8 +81,11 @@ class UpgradeIT {
                     "--set=safemode.grace-period=0s",
                     "--set=storage.log-replica-changes=true",
                     "--set=checkpoint.interval-records=500");
-            cluster = LocalCluster.open(getClusterDirectory()); // A gateway can restart at any step, so this one runs the current release throughout.
- cluster.addS3Gateway(0); try (Workload workload = new Workload(cluster.createClientConfiguration(), "/changing", historyFile, 1);
+            cluster = LocalCluster.open(
+                    getClusterDirectory()); // A gateway can restart at any step, so this one runs the current release
+            // throughout.
+            cluster.addS3Gateway(0);
+            try (Workload workload = new Workload(cluster.createClientConfiguration(), "/changing", historyFile, 1);
                     CheckedLoad checkedLoad = new CheckedLoad(cluster)) {
                 load = checkedLoad;
                 load.start();
@@ -238,10 +241,14 @@ class UpgradeIT {
         assertThat(load.getViolations())
                 .as("after step %d, %s of %s", faults.size(), kind, names)
                 .isEmpty();
- UploadedObjects objects = new UploadedObjects("step-" + faults.size()); objects.write(cluster);
- try (var fileSystem = cluster.createFileSystem()) { objects.verify(fileSystem); } }
+        UploadedObjects objects = new UploadedObjects("step-" + faults.size());
+        objects.write(cluster);
+        try (var fileSystem = cluster.createFileSystem()) {
+            objects.verify(fileSystem);
+        }
+    }
 
- /** Covers the attributes that the workload does not use. */
+    /** Covers the attributes that the workload does not use. */
     private void verifyContents() throws IOException {
         for (String root : List.of("/previous", "/checkpointed", "/logged")) {
             useContents(root, StoredContents::verify);
