@@ -1,5 +1,7 @@
 package org.keelfs.bench.keelfs;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.SplittableRandom;
 import org.keelfs.bench.dataset.BlockCatalog;
 import org.keelfs.bench.dataset.Dataset;
@@ -35,7 +37,8 @@ final class BlockWriter {
 
     void writeBlocks(BlockTable table, BlockCatalog catalog, int[] inodesByFile, SplittableRandom random) {
         BlockImporter importer = new BlockImporter(table);
-        long stamp = reusedSlotCount;
+        IntList holders = new IntArrayList();
+ long stamp = reusedSlotCount;
         for (int file = 0; file < inodesByFile.length; file++) {
             int replication = dataset.getReplication(file);
             int blockCount = dataset.getBlockCount(file);
@@ -44,11 +47,14 @@ final class BlockWriter {
                 long blockId = BlockId.of(getSlot(block), block < reusedSlotCount ? 1 : 0);
                 boolean recovered = random.nextInt(100) < RECOVERED_BLOCK_PERCENT;
                 stamp += recovered ? 2 : 1;
+                holders.clear();
+                for (int replica = 0; replica < replication; replica++) {
+                    holders.add(dataset.getPlacement().getNode(block, replica));
+                }
                 importer.addBlock(
                         blockId,
                         stamp,
-                        dataset.getBlockLength(file, position),
-                        replication,
+                        dataset.getBlockLength(file, position), holders,
                         inodesByFile[file],
                         position + 1 < blockCount ? getSlot(block + 1) : 0);
                 catalog.setBlock(block, blockId, stamp);

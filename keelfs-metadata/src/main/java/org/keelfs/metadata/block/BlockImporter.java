@@ -1,5 +1,6 @@
 package org.keelfs.metadata.block;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.proto.BlockTableSection;
@@ -18,13 +19,13 @@ public final class BlockImporter {
         rows = table.getRows();
     }
 
-    /** Adds a closed block. {@code nextSlot} is 0 for a file's last block. */
-    public void addBlock(long blockId, long stamp, long length, int replication, int owner, int nextSlot) {
+    /** Adds a closed block whose replication is the number of {@code holders}. {@code nextSlot} is 0 for a file's last block. */
+    public void addBlock(long blockId, long stamp, long length, IntList holders, int owner, int nextSlot) {
         int slot = BlockId.getSlot(blockId);
         rows.setReuseCount(slot, BlockId.getReuseCount(blockId));
         rows.setVersion(slot, BlockRows.CLOSED, stamp, length);
-        rows.setReplication(slot, replication);
-        rows.setReplicaBound(slot, 0, replication);
+        rows.setReplication(slot, holders.size());
+        rows.setHolderDigest(slot, HolderDigest.computeDigest(holders));
         rows.setOwner(slot, owner);
         rows.setNextSlot(slot, nextSlot);
         blockCount++;

@@ -22,12 +22,6 @@ public interface BlockListener {
     /** Called on the apply thread. The block's replicas are now {@link Verdict#OBSOLETE}. */
     default void onBlockDeleted(long blockId) {}
 
-    /**
-     * Called on any thread, before {@code replica} of a closed block is removed, or turns corrupt or stale. {@code replicas} are all
-     * that {@link ReplicaLocations#isBounded} accepts, including it. The slot is locked, so a call must not read the replica map.
-     */
-    default void onReplicaLeaving(Replica replica, List<Replica> replicas) {}
-
     /** Called on any thread, after a current replica has been removed, has turned corrupt or stale, or has left with its volume. */
     default void onCurrentReplicaLost(long blockId) {}
 }

@@ -5,6 +5,9 @@ public interface BlockReportListener {
     /** A node has added, changed or removed its replica of the block. Snapshot entries cause no such call. */
     void onReplicaChanged(long blockId);
 
+    /** Precedes the {@link #onReplicaChanged} of a removal. */
+    default void onReplicaRemoved(long blockId, int nodeIndex) {}
+
     /** A volume's snapshot is complete, which can have changed the replicas of any block. */
     default void onFullReportApplied(int volumeIndex) {}
 }

@@ -14,13 +14,14 @@ import org.keelfs.metadata.table.TableMemory;
  *
  * <pre>
  * offset  bytes  field
- *      0      8  stamp &lt;&lt; 8 | pinned stamp &lt;&lt; 7 | seal &lt;&lt; 3 | declared lost &lt;&lt; 2 | state
+ *      0      8  stamp &lt;&lt; 8 | pinned stamp &lt;&lt; 7 | shorter replicas &lt;&lt; 4 | seal &lt;&lt; 3 | declared lost &lt;&lt; 2 | state
  *      8      8  replication &lt;&lt; 48 | length
  *     16      4  reuse count
  *     20      4  next slot: in the file, or in the free list
  *     24      4  owner: the file's inode slot
- *     28      4  1 &lt;&lt; 31 | incarnation &lt;&lt; 17 | replica bound. Until feature version 4 has written it: original members only
- *                &lt;&lt; 16 | the highest replication from which the block was lowered; 0 before feature version 3
+ *     28      4  {@link HolderDigest}, or what an earlier feature version has written:
+ *                4: 1 &lt;&lt; 31 | incarnation &lt;&lt; 17 | replica bound
+ *                3: original members only &lt;&lt; 16 | the highest replication from which the block was lowered
  * </pre>
  */
 final class BlockRows {
@@ -46,8 +47,9 @@ final class BlockRows {
     private static final int STATE_MASK = 3;
     private static final int DECLARED_LOST = 4;
     private static final int SEAL = 8;
+    private static final int SHORTER_REPLICAS = 16;
     private static final int PINNED_STAMP = 128;
-    private static final int STAMP_FLAGS = SEAL | PINNED_STAMP;
+    private static final int STAMP_FLAGS = SEAL | SHORTER_REPLICAS | PINNED_STAMP;
     private static final int ORIGINAL_MEMBERS_ONLY = 1 << 16;
     private static final int HAS_BOUND = 1 << 31;
     private static final int BOUND_INCARNATION_SHIFT = 17;
@@ -111,9 +113,25 @@ final class BlockRows {
         return (int) (table.getLong(slot, LENGTH_OFFSET) >>> REPLICATION_SHIFT);
     }
 
-    int getLoweredReplication(int slot) {
+    int getHolderDigest(int slot) {
         int field = table.getInt(slot, BOUND_OFFSET);
-        return (field & HAS_BOUND) == 0 ? field & COUNT_MASK : 0;
+        return HolderDigest.isDigest(field) ? field : HolderDigest.UNKNOWN;
+    }
+
+    /** Writes only a change, so that the next checkpoint has no more lines than necessary. */
+    void setHolderDigest(int slot, int digest) {
+        if (table.getInt(slot, BOUND_OFFSET) != digest) {
+            table.putInt(slot, BOUND_OFFSET, digest);
+        }
+    }
+
+    /** Returns whether nodes outside the holder digest can have a shorter replica with the block's stamp. */
+    boolean hasShorterReplicasFlag(int slot) {
+        return (table.getLong(slot, STAMP_OFFSET) & SHORTER_REPLICAS) != 0;
+    }
+
+    void setShorterReplicasFlag(int slot) {
+        table.putLong(slot, STAMP_OFFSET, table.getLong(slot, STAMP_OFFSET) | SHORTER_REPLICAS);
     }
 
     /** Returns the bound that {@code incarnation} has set, or {@link BlockTable#UNKNOWN_BOUND}. */
@@ -134,12 +152,6 @@ final class BlockRows {
 
     boolean hasOriginalMembersFlag(int slot) {
         return (table.getInt(slot, BOUND_OFFSET) & ORIGINAL_MEMBERS_ONLY) != 0;
-    }
-
-    void setOriginalMembersFlag(int slot, boolean isSet) {
-        if (hasOriginalMembersFlag(slot) != isSet) {
-            table.putInt(slot, BOUND_OFFSET, getLoweredReplication(slot) | (isSet ? ORIGINAL_MEMBERS_ONLY : 0));
-        }
     }
 
     int getNextSlot(int slot) {
@@ -202,7 +214,7 @@ final class BlockRows {
         table.putLong(slot, STAMP_OFFSET, table.getLong(slot, STAMP_OFFSET) | PINNED_STAMP);
     }
 
-    /** Also withdraws a declaration of loss. A new {@code stamp} clears the seal flag and the pin. */
+    /** Also withdraws a declaration of loss. A new {@code stamp} clears the other flags. */
     void setVersion(int slot, int state, long stamp, long length) {
         long flags = getStamp(slot) == stamp ? table.getLong(slot, STAMP_OFFSET) & STAMP_FLAGS : 0;
         table.putLong(slot, STAMP_OFFSET, stamp << STAMP_SHIFT | flags | state);
@@ -219,11 +231,6 @@ final class BlockRows {
 
     void setReplication(int slot, int replication) {
         table.putLong(slot, LENGTH_OFFSET, (long) replication << REPLICATION_SHIFT | getLength(slot));
-    }
-
-    /** Also clears the flag for original members. */
-    void setLoweredReplication(int slot, int replication) {
-        table.putInt(slot, BOUND_OFFSET, replication);
     }
 
     void setReuseCount(int slot, int reuseCount) {

@@ -38,6 +38,9 @@ public final class BlockTable implements DurableState {
     /** The {@link #getReplicaBound} of a block that any number of nodes may hold. */
     public static final int UNKNOWN_BOUND = Integer.MAX_VALUE;
 
+    /** A {@link #getReplicaBound} that allows a replica on every node. The previous release presumes less for an unknown one. */
+    public static final int ALL_NODES_BOUND = 1 << 15;
+
     private static final int REUSE_MASK = (1 << BlockRows.REUSE_BITS) - 1;
 
     /** What only an open block has. */
@@ -49,7 +52,7 @@ public final class BlockTable implements DurableState {
     private final FeatureVersion featureVersion;
     private final BlockRows rows;
     private final SealedBlocks sealedBlocks;
-    private final ReplicaBoundRules bounds;
+    private final HolderRules holders;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
     private final UndoLog undoLog = new UndoLog();
@@ -77,7 +80,7 @@ public final class BlockTable implements DurableState {
         this.featureVersion = featureVersion;
         rows = new BlockRows(memory);
         sealedBlocks = new SealedBlocks(rows, stamps, featureVersion);
-        bounds = new ReplicaBoundRules(rows, stamps, featureVersion);
+        holders = new HolderRules(rows, stamps, featureVersion);
         replicaMap = new ReplicaMap(memory, rows, sealedBlocks);
         featureVersion.addListener(replicaMap::recountIrregularSlots);
     }
@@ -198,11 +201,16 @@ public final class BlockTable implements DurableState {
     }
 
     /**
-     * Returns how many nodes at most hold a current or corrupt replica of the block outside lost and failed volumes, or {@link
-     * #UNKNOWN_BOUND}. It justifies copies, and never a deletion.
+     * Returns the {@link HolderDigest} of the nodes that may hold a current or corrupt replica of the block outside lost and failed
+     * volumes. It decides only for which nodes repair waits: it locates no replica, and justifies no deletion.
      */
+    public int getHolderDigest(long blockId) {
+        return rows.getHolderDigest(BlockId.getSlot(blockId));
+    }
+
+    /** Returns on how many nodes at most the previous release expects the block, or {@link #UNKNOWN_BOUND}. Only for feature version 4. */
     public int getReplicaBound(long blockId) {
-        return bounds.getBound(BlockId.getSlot(blockId));
+        return holders.getBound(BlockId.getSlot(blockId));
     }
 
     /** Returns the committed stamp. */
@@ -234,11 +242,6 @@ public final class BlockTable implements DurableState {
 
     public int getReplication(long blockId) {
         return rows.getReplication(BlockId.getSlot(blockId));
-    }
-
-    /** Returns the highest replication from which the block was lowered before feature version 4, or 0. */
-    public int getLoweredReplication(long blockId) {
-        return rows.getLoweredReplication(BlockId.getSlot(blockId));
     }
 
     /** Returns the feature version of the last applied record. */
@@ -292,7 +295,7 @@ public final class BlockTable implements DurableState {
         rows.setReuseCount(slot, getNextReuseCount(slot));
         rows.setVersion(slot, BlockRows.OPEN, stamp, 0);
         rows.setReplication(slot, replication);
-        bounds.recordAllocation(slot, memberNodeIndexes.length);
+        holders.recordMembers(slot, memberNodeIndexes);
         rows.setOwner(slot, ownerInodeSlot);
         rows.setNextSlot(slot, 0);
         long blockId = rows.getBlockId(slot);
@@ -319,7 +322,7 @@ public final class BlockTable implements DurableState {
         int slot = requireSlot(blockId);
         int oldReplication = rows.getReplication(slot);
         if (replication != oldReplication) {
-            bounds.recordReplicationChange(slot, replication);
+            holders.raiseBound(slot, 0);
             rows.setReplication(slot, replication);
             listeners.forEach(listener -> listener.onReplicationChanged(blockId, oldReplication, replication));
         }
@@ -329,7 +332,7 @@ public final class BlockTable implements DurableState {
     public void setOpenLength(long blockId, long length) {
         int slot = requireOpenSlot(blockId);
         beginRowChange(slot);
-        bounds.recordVersion(slot, rows.getStamp(slot), length, getMembers(blockId).length);
+        holders.recordVersion(slot, rows.getStamp(slot), length, getMembers(blockId));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), length);
         endRowChange(slot);
     }
@@ -339,7 +342,7 @@ public final class BlockTable implements DurableState {
         int slot = requireOpenSlot(blockId);
         beginRowChange(slot);
         long stamp = stamps.issueStamp();
-        bounds.addHolders(slot, 0);
+        holders.raiseBound(slot, 0);
         pipelinesBySlot.put(slot, new Pipeline(blockId, stamp, getMembers(blockId)));
         endRowChange(slot);
         return stamp;
@@ -349,8 +352,8 @@ public final class BlockTable implements DurableState {
     public void commitPipeline(long blockId, long stamp, long length, int[] memberNodeIndexes) {
         int slot = requireOpenSlot(blockId);
         beginRowChange(slot);
-        bounds.recordPipeline(slot, getMembers(blockId), memberNodeIndexes);
-        bounds.recordVersion(slot, stamp, length, memberNodeIndexes.length);
+        holders.recordPipeline(slot, getMembers(blockId), memberNodeIndexes);
+        holders.recordVersion(slot, stamp, length, memberNodeIndexes);
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, stamp, length);
         endRowChange(slot);
@@ -363,11 +366,11 @@ public final class BlockTable implements DurableState {
         int[] memberNodeIndexes = getMembers(blockId);
         beginRowChange(slot);
         pipelinesBySlot.remove(slot);
-        bounds.recordVersion(slot, stamp, length, memberNodeIndexes.length);
+        holders.recordVersion(slot, stamp, length, memberNodeIndexes);
         setVersion(slot, BlockRows.CLOSED, stamp, length);
         if (sealedBlocks.isSealed(slot)) {
             // Replicas outside the pipeline are current too.
-            bounds.setBound(slot, UNKNOWN_BOUND);
+            holders.recordUnknownHolders(slot);
         }
         endRowChange(slot);
         for (BlockListener listener : listeners) {
@@ -406,7 +409,7 @@ public final class BlockTable implements DurableState {
         beginRowChange(slot);
         rows.setSealFlag(slot);
         rows.setLength(slot, length);
-        bounds.recordSeal(slot);
+        holders.recordSeal(slot);
         endRowChange(slot);
         listeners.forEach(listener -> listener.onPrefixSealed(blockId));
     }
@@ -421,7 +424,7 @@ public final class BlockTable implements DurableState {
         beginRowChange(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));
-        bounds.addHolders(slot, 0);
+        holders.recordReopening(slot);
         if (featureVersion.isAtLeast(FeatureVersion.V3) && isFromBeforeRestore(blockId)) {
             rows.setSealFlag(slot);
         }
@@ -429,15 +432,21 @@ public final class BlockTable implements DurableState {
         notifyPipelineChanged(blockId, memberNodeIndexes);
     }
 
-    /** Raises {@link #getReplicaBound} by one. Accepts any value, and ignores blocks that do not exist. */
-    public void recordCopyOrder(long blockId) {
-        if (exists(blockId)) {
-            bounds.addHolders(BlockId.getSlot(blockId), 1);
+    /** Sets {@code holderDigest}, or raises the replica bound before feature version 5. Ignores a block that does not exist. */
+    public void recordCopyOrder(long blockId, int holderDigest) {
+        if (exists(blockId) && featureVersion.isAtLeast(FeatureVersion.HOLDER_DIGESTS)) {
+            setHolderDigest(blockId, holderDigest);
+        } else if (exists(blockId)) {
+            holders.raiseBound(BlockId.getSlot(blockId), 1);
         }
     }
 
+    public void setHolderDigest(long blockId, int digest) {
+        holders.setDigest(requireSlot(blockId), digest);
+    }
+
     public void setReplicaBound(long blockId, int bound) {
-        bounds.setBound(requireSlot(blockId), bound);
+        holders.setBound(requireSlot(blockId), bound);
     }
 
     /** Deletes a block. The caller reads {@link #getNext} first, and unlinks the block from its predecessor. */

@@ -214,10 +214,6 @@ public final class ReplicaUpdater {
         for (int index = 0; index < replicas.size(); index++) {
             Replica previous = replicas.get(index);
             if (previous.volumeIndex() == replica.volumeIndex() && previous.blockId() == replica.blockId()) {
-                if (locations.isBounded(previous)
-                        && (removed || locations.classifyReplica(slot, replica) != Verdict.CURRENT)) {
-                    notifyLeaving(previous, replicas);
-                }
                 replicas.remove(index);
                 previous.removeFrom(volumeDigest);
                 lost = locations.classifyReplica(slot, previous) == Verdict.CURRENT
@@ -236,14 +232,6 @@ public final class ReplicaUpdater {
     private void notifyLoss(Replica replica) {
         for (BlockListener listener : blocks.getListeners()) {
             listener.onCurrentReplicaLost(replica.blockId());
-        }
-    }
-
-    private void notifyLeaving(Replica replica, List<Replica> replicas) {
-        List<Replica> boundedReplicas = new ArrayList<>(replicas);
-        boundedReplicas.removeIf(other -> !locations.isBounded(other));
-        for (BlockListener listener : blocks.getListeners()) {
-            listener.onReplicaLeaving(replica, boundedReplicas);
         }
     }
 

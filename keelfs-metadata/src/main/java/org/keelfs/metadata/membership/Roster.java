@@ -263,14 +263,24 @@ public final class Roster implements DurableState {
                 listeners.forEach(listener -> listener.onCopyTargetsChanged(edit.getCopyTargets()));
                 return;
             }
-            case REPLICA_BOUNDS -> {
-                listeners.forEach(listener -> listener.onReplicaBoundsChanged(edit.getReplicaBounds()));
+            case HOLDER_DIGESTS -> {
+                listeners.forEach(listener -> listener.onHolderDigestsChanged(edit.getHolderDigests()));
                 return;
             }
-            case CHANGE_NOT_SET -> {
+            case REPLICA_BOUNDS, CHANGE_NOT_SET -> {
                 return;
             }
         }
+        listeners.forEach(RosterListener::onRosterChanged);
+    }
+
+    /** Records that a restore has discarded records, which can have added any volume to any block's holder digest. */
+    public void markVolumesRestored() {
+        volumes = Arrays.stream(volumes)
+                .map(volume -> new RosterVolume(
+                        volume.index(), volume.id(), volume.nodeIndex(), volume.presence(), volume.absenceStartMillis(), volume.failed(), true))
+                .toArray(RosterVolume[]::new);
+        listeners.forEach(RosterListener::onVolumesRestored);
         listeners.forEach(RosterListener::onRosterChanged);
     }
 
@@ -311,7 +321,7 @@ public final class Roster implements DurableState {
                     .setNodeIndex(volume.nodeIndex())
                     .setPresence(volume.presence().ordinal())
                     .setAbsenceStartMillis(volume.absenceStartMillis())
-                    .setFailed(volume.failed()));
+                    .setFailed(volume.failed()).setRestored(volume.restored()));
         }
         return section.build().toByteString();
     }
@@ -333,7 +343,7 @@ public final class Roster implements DurableState {
                     volume.getNodeIndex(),
                     presences[volume.getPresence()],
                     volume.getAbsenceStartMillis(),
-                    volume.getFailed());
+                    volume.getFailed(), volume.getRestored());
         }
         RosterNode[] loadedNodes = new RosterNode[section.getNodesCount()];
         for (int index = 0; index < loadedNodes.length; index++) {
@@ -371,7 +381,7 @@ public final class Roster implements DurableState {
         int volumeIndex = volumes.length;
         RosterVolume[] newVolumes = Arrays.copyOf(volumes, volumeIndex + newVolumeIds.size());
         for (String volumeId : newVolumeIds) {
-            newVolumes[volumeIndex] = new RosterVolume(volumeIndex, volumeId, nodeIndex, Presence.PRESENT, 0, false);
+            newVolumes[volumeIndex] = new RosterVolume(volumeIndex, volumeId, nodeIndex, Presence.PRESENT, 0, false, false);
             volumeIndexes.add(volumeIndex++);
         }
         RosterNode node = new RosterNode(
@@ -415,7 +425,7 @@ public final class Roster implements DurableState {
                         volume.nodeIndex(),
                         presence,
                         presence == Presence.ABSENT ? clockMillis : volume.absenceStartMillis(),
-                        volume.failed() && presence != Presence.PRESENT))
+                        volume.failed() && presence != Presence.PRESENT, volume.restored() && presence != Presence.PRESENT))
                 .toList();
         RosterVolume[] newVolumes = volumes.clone();
         changedVolumes.forEach(volume -> newVolumes[volume.index()] = volume);
@@ -428,7 +438,7 @@ public final class Roster implements DurableState {
         for (int index : volumeSet.getVolumeIndexesList()) {
             RosterVolume volume = volumes[index];
             newVolumes[index] = new RosterVolume(
-                    index, volume.id(), volume.nodeIndex(), volume.presence(), volume.absenceStartMillis(), true);
+                    index, volume.id(), volume.nodeIndex(), volume.presence(), volume.absenceStartMillis(), true, volume.restored());
         }
         volumes = newVolumes;
     }

@@ -1,7 +1,7 @@
 package org.keelfs.metadata.membership;
 
 import org.keelfs.metadata.proto.CopyTargets;
-import org.keelfs.metadata.proto.ReplicaBounds;
+import org.keelfs.metadata.proto.HolderDigests;
 
 /** Observes the roster on every server, while a record is applied. A call must not append an edit record. */
 public interface RosterListener {
@@ -13,9 +13,12 @@ public interface RosterListener {
 
     default void onVolumeLost(RosterVolume volume) {}
 
+ /** Every volume is now {@link RosterVolume#restored}. */
+ default void onVolumesRestored() {}
+
     /** The roster itself is unchanged, so {@link #onRosterChanged} does not follow. */
     default void onCopyTargetsChanged(CopyTargets targets) {}
 
     /** The roster itself is unchanged, so {@link #onRosterChanged} does not follow. */
-    default void onReplicaBoundsChanged(ReplicaBounds bounds) {}
+    default void onHolderDigestsChanged(HolderDigests digests) {}
 }

@@ -296,7 +296,7 @@ public final class RosterMonitor implements AutoCloseable {
                 boolean present = volume.presence() == Presence.PRESENT;
                 if (!silent && accounting.getReportState(volume.index()) == ReportState.STREAMING) {
                     lastStreamingNanos.set(volume.index(), nowNanos);
-                    if ((!present || volume.failed())
+                    if ((!present || volume.isOutsideBounds())
                             && !accounting.getUncountedVolumes().isDelayingReturn(volume)) {
                         returned.add(volume.index());
                     }

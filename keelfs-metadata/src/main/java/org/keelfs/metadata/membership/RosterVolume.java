@@ -6,9 +6,10 @@ package org.keelfs.metadata.membership;
  * @param index dense, permanent, and equal on every server
  * @param absenceStartMillis the roster clock when the absence was journaled
  * @param failed whether a failure is journaled, and no return since; false before feature version 4
+ * @param restored whether a restore is journaled, and no return since, so that the volume can hold any block; false before feature version 5
  */
 public record RosterVolume(
-        int index, String id, int nodeIndex, Presence presence, long absenceStartMillis, boolean failed) {
+        int index, String id, int nodeIndex, Presence presence, long absenceStartMillis, boolean failed, boolean restored) {
     /** Checkpoints store the ordinal. */
     public enum Presence {
         PRESENT,
@@ -26,8 +27,8 @@ public record RosterVolume(
         return presence == Presence.LOST;
     }
 
-    /** Returns whether the blocks' replica bounds can exclude this volume's replicas. */
+    /** Returns whether the blocks' holder digests or replica bounds can exclude this volume's replicas. */
     public boolean isOutsideBounds() {
-        return failed || isLost();
+        return failed || restored || isLost();
     }
 }

@@ -3,7 +3,7 @@ package org.keelfs.metadata.membership;
 import java.util.BitSet;
 
 /**
- * The lost and failed volumes that are reporting again, and whose replicas the blocks' replica bounds may not include yet.
+ * The lost, failed and restored volumes that are reporting again, and whose replicas the blocks' holder digests may not include yet.
  * Thread-safe; the methods that take a {@link VolumeAccounting} run on the apply thread.
  */
 public final class UncountedVolumes {
@@ -17,7 +17,7 @@ public final class UncountedVolumes {
 
     private int rosterVolumeCount;
 
-    /** Adds the lost and failed volumes that have reported, because the bounds of an earlier epoch may not have committed. */
+    /** Adds the lost and failed volumes that have reported, because the digests of an earlier epoch may not have committed. */
     public synchronized void beginEpoch(Roster roster, VolumeAccounting accounting) {
         followRoster(roster);
         for (int volumeIndex = 0; volumeIndex < roster.getVolumeCount(); volumeIndex++) {
@@ -34,7 +34,7 @@ public final class UncountedVolumes {
         active = false;
     }
 
-    /** Returns whether the volume's return must wait, so that no prefix of the log has it without its replicas' bounds. */
+    /** Returns whether the volume's return must wait, so that no prefix of the log has it without its replicas' digests. */
     synchronized boolean isDelayingReturn(RosterVolume volume) {
         return active && volume.isOutsideBounds() && volumes.get(volume.index());
     }
@@ -78,7 +78,7 @@ public final class UncountedVolumes {
         return (BitSet) volumesBeingCounted.clone();
     }
 
-    /** Removes the selected volumes, whose replicas the bounds now include. */
+    /** Removes the selected volumes, whose replicas the digests now include. */
     public synchronized void finishCount() {
         BitSet newVolumes = (BitSet) volumes.clone();
         newVolumes.andNot(volumesBeingCounted);

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.membership;
 
+import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -48,11 +49,16 @@ public final class VolumeAccounting {
             @Override
             public void onVolumeLost(RosterVolume volume) {
                 if (!reportedVolumes.get(volume.index())) {
-                    // A report that is still arriving can add replicas after the bounds have dropped them.
+                    // A report that is still arriving can add replicas after the holder digests have dropped them.
                     uncountedVolumes.addVolume(volume.index());
                 }
                 reportedVolumes.clear(volume.index());
                 streamingVolumes.clear(volume.index());
+            }
+
+            @Override
+            public void onVolumesRestored() {
+                IntStream.range(0, roster.getVolumeCount()).forEach(uncountedVolumes::addVolume);
             }
 
             @Override
@@ -113,11 +119,11 @@ public final class VolumeAccounting {
         listeners.forEach(Runnable::run);
     }
 
-    /** Returns the failed volumes that the roster still expects in the replica bounds. */
+    /** Returns the failed volumes that the roster still expects in the holder digests. */
     public List<Integer> findUnjournaledFailures() {
         return purgedVolumes.stream()
                 .filter(volumeIndex -> !reportedVolumes.get(volumeIndex)
-                        && !roster.getVolume(volumeIndex).isOutsideBounds())
+                        && !roster.getVolume(volumeIndex).failed() && !roster.getVolume(volumeIndex).isLost())
                 .boxed()
                 .toList();
     }
@@ -194,9 +200,9 @@ public final class VolumeAccounting {
                 volume -> !volume.isLost() && !failedVolumes.get(volume.index()) && !volumeIds.contains(volume.id()));
     }
 
-    /** Returns the number of nodes for which {@link #isPossibleHolder} holds. */
-    public int getPossibleHolderCount() {
-        return hasUnaccountedVolume() ? possibleHolders.cardinality() : 0;
+    /** Returns the nodes for which {@link #isPossibleHolder} holds. */
+    public BitSet copyPossibleHolders() {
+        return hasUnaccountedVolume() ? (BitSet) possibleHolders.clone() : new BitSet();
     }
 
     /** Returns the nodes with an unaccounted volume, in index order. */

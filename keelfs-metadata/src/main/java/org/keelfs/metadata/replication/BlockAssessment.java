@@ -1,5 +1,9 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.metadata.block.Replica;
+import org.keelfs.metadata.block.HolderDigest;
+import org.keelfs.metadata.block.HolderDecoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -27,13 +31,16 @@ final class BlockAssessment {
     private final IntArrayList countedNodes = new IntArrayList();
     private final IntArrayList leavingNodes = new IntArrayList();
     private final IntArrayList presentNodes = new IntArrayList();
-    private final KnownHolders holders;
+    private final IntArrayList holderNodes = new IntArrayList();
+    private final IntArrayList likelyNodes = new IntArrayList();
+    private final IntArrayList unreportedNodes = new IntArrayList();
+    private final HolderDecoder decoder = new HolderDecoder();
     private IntList newerNodes = IntList.of();
     private long blockId;
     private int target;
     private int absentCount;
     private boolean hasReplicaOnLostVolume;
-    private boolean hasUnseenRemoval;
+    
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
         this(cluster, evidence, new BitSet(0));
@@ -44,7 +51,7 @@ final class BlockAssessment {
         this.presumedAbsentVolumes = presumedAbsentVolumes;
         this.cluster = cluster;
         this.evidence = evidence;
-        holders = new KnownHolders(cluster, evidence.getUnreportedReplicas());
+        
     }
 
     /** Assesses a block, and returns false if it is open or does not exist. */
@@ -170,73 +177,78 @@ final class BlockAssessment {
         return target - countedNodes.size();
     }
 
-    /** Returns whether the block's bound is the number of its current replicas, and includes all of them. */
-    boolean hasExactBound() {
-        return cluster.blocks().getReplicaBound(blockId) == getReplicaCount() && !hasUncountedReplica();
+    /** Returns whether the block's digest names exactly the nodes that have reported a current replica. */
+    boolean hasExactDigest() {
+        holderNodes.clear();
+        holderNodes.addAll(countedNodes);
+        holderNodes.addAll(leavingNodes);
+        return HolderDigest.computeDigest(holderNodes) == cluster.blocks().getHolderDigest(blockId);
     }
 
-    /** Returns whether a replica is on a volume that is returning from a loss or a failure. */
-    boolean hasUncountedReplica() {
-        BitSet uncountedVolumes = cluster.accounting().getUncountedVolumes().getVolumes();
-        return !uncountedVolumes.isEmpty() && hasReplicaOn(uncountedVolumes);
+    /** Returns whether the previous release can have dropped a returning replica from the block's bound. Only for feature version 4. */
+    boolean mayExceedReplicaBound() {
+        return cluster.blocks().getReplicaBound(blockId) != BlockTable.ALL_NODES_BOUND && hasUncountedReplica();
     }
 
-    /** Returns whether one of {@code volumes} holds a current or corrupt replica. */
-    boolean hasReplicaOn(BitSet volumes) {
-        for (int position = 0; position < volumeIndexes.size(); position++) {
-            if (volumes.get(volumeIndexes.getInt(position))) {
-                return true;
+    /**
+     * Returns the digest of the nodes that have reported a replica, of {@code expectedNodes} and {@code addedNodes}, and of the possible
+     * holders that the journaled digest names.
+     *
+     * @param expectedNodes pipeline members and copy targets whose report is due
+     * @param denyingNodes nodes that have just said that they have no replica
+     * @param addedNodes copy targets that the journaled digest lacks
+     */
+    int computeDigest(NodeCounts counts, IntList expectedNodes, IntList denyingNodes, IntList addedNodes) {
+        collectReportedHolders();
+        addAllDistinct(holderNodes, expectedNodes);
+        PossibleHolders possibleHolders = counts.possibleHolders();
+        if (!possibleHolders.isEmpty()) {
+            IntList namedNodes = decodeDigest(possibleHolders, denyingNodes);
+            if (namedNodes == null) {
+                // Later reports can make the digest decodable, so it must not lack a node.
+                return addedNodes.isEmpty() && (holderNodes.isEmpty() || !hasUncountedReplica())
+                        ? cluster.blocks().getHolderDigest(blockId)
+                        : HolderDigest.UNKNOWN;
+            }
+            for (int position = 0; position < namedNodes.size(); position++) {
+                int nodeIndex = namedNodes.getInt(position);
+                if (mayHoldUnreportedReplica(counts, nodeIndex) && !denyingNodes.contains(nodeIndex)) {
+                    addDistinct(holderNodes, nodeIndex);
+                }
             }
         }
-        return findOutdatedReplicas().stream()
-                .anyMatch(classified -> volumes.get(classified.replica().volumeIndex()));
+        addAllDistinct(holderNodes, addedNodes);
+        return HolderDigest.computeDigest(holderNodes);
     }
 
-    /** Returns how many replicas the block can have on possible holders, beside those that are reported or on {@code expectedNodes}. */
-    int countUnreportedReplicas(NodeCounts counts, IntList expectedNodes) {
-        holders.reset(blockId, counts.answeredNodes());
-        for (int position = 0; position < volumeIndexes.size(); position++) {
-            holders.addReplica(volumeIndexes.getInt(position), false);
+    /**
+     * Returns up to {@code maxCount} possible holders whose unreported replica would count toward the target. The list is valid until
+     * the next call.
+     */
+    IntList findUnreportedNodes(NodeCounts counts, int maxCount) {
+        unreportedNodes.clear();
+        PossibleHolders possibleHolders = counts.possibleHolders();
+        if (possibleHolders.isEmpty()) {
+            return unreportedNodes;
         }
-        for (ClassifiedReplica classified : findOutdatedReplicas()) {
-            if (classified.verdict() == Verdict.CORRUPT && cluster.locations().isBounded(classified.replica())) {
-                holders.addReplica(classified.replica().volumeIndex(), true);
-            }
+        collectReportedHolders();
+        IntList namedNodes = decodeDigest(possibleHolders, IntList.of());
+        for (int position = 0; namedNodes != null && position < namedNodes.size(); position++) {
+            addUnreportedNode(counts, namedNodes.getInt(position), maxCount);
         }
-        for (int position = 0; position < expectedNodes.size(); position++) {
-            holders.addExpectedNode(expectedNodes.getInt(position));
+        BitSet unnamedNodes = namedNodes == null ? possibleHolders.nodes() : possibleHolders.restoredNodes();
+        for (int nodeIndex = unnamedNodes.nextSetBit(0);
+                nodeIndex >= 0 && unreportedNodes.size() < maxCount;
+                nodeIndex = unnamedNodes.nextSetBit(nodeIndex + 1)) {
+            addUnreportedNode(counts, nodeIndex, maxCount);
         }
-        int allowedCount = evidence.getUnreportedReplicas().countReplicas(blockId, holders);
-        // A node that has returned from a loss can be unconfirmed without being a possible holder.
-        int nodeCount =
-                counts.possibleHolderCount() + holders.getUnconfirmedCount() + holders.getUnconfirmedCorruptCount();
-        hasUnseenRemoval = allowedCount > nodeCount;
-        return Math.min(allowedCount, nodeCount);
-    }
-
-    /** Returns whether the last {@link #countUnreportedReplicas} was limited by the number of nodes, and not by the bound. */
-    boolean hasUnseenRemoval() {
-        return hasUnseenRemoval;
-    }
-
-    /** Returns the lowest bound that is certain, or {@link BlockTable#UNKNOWN_BOUND} while every possible holder may have a replica. */
-    int computeBound(NodeCounts counts, IntList expectedNodes) {
-        int unreportedCount = countUnreportedReplicas(counts, expectedNodes);
-        return unreportedCount > 0
-                        && unreportedCount >= counts.possibleHolderCount()
-                        && cluster.blocks().getReplicaBound(blockId) == BlockTable.UNKNOWN_BOUND
-                ? BlockTable.UNKNOWN_BOUND
-                : holders.getBoundedNodes().size() + holders.getUncountedCount() + unreportedCount;
+        return unreportedNodes;
     }
 
     /** Returns the copies that the gate allows, before running copies and awaited incremental reports are subtracted. */
     int getDeficit(NodeCounts counts) {
         int shortfall = getShortfall();
-        if (shortfall <= 0 || counts.possibleHolderCount() == 0) {
-            return Math.max(0, shortfall);
-        }
-        int unreportedCount = countUnreportedReplicas(counts, IntList.of());
-        return Math.max(0, shortfall - Math.max(0, unreportedCount - holders.getUnconfirmedCount()));
+        return shortfall <= 0 ? 0 : shortfall - findUnreportedNodes(counts, shortfall).size();
     }
 
     /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
@@ -245,7 +257,7 @@ final class BlockAssessment {
                 && newerNodes.isEmpty()
                 && rackIndexes.size() < target
                 && countWritableRacks(counts) < counts.writableRacks().size()
-                && counts.possibleHolderCount() == 0
+                && counts.possibleHolders().isEmpty()
                 && counts.allNodesAnswered()
                 && !counts.rackReturning();
     }
@@ -294,6 +306,75 @@ final class BlockAssessment {
                         || !findOutdatedReplicas().isEmpty()
                 ? RepairPriority.CLEANUP
                 : null;
+    }
+
+    /** Returns whether a replica is on a volume whose replicas the journal may not allow for yet. */
+    private boolean hasUncountedReplica() {
+        BitSet uncountedVolumes = cluster.accounting().getUncountedVolumes().getVolumes();
+        if (uncountedVolumes.isEmpty()) {
+            return false;
+        }
+        for (int position = 0; position < volumeIndexes.size(); position++) {
+            if (uncountedVolumes.get(volumeIndexes.getInt(position))) {
+                return true;
+            }
+        }
+        return findOutdatedReplicas().stream()
+                .anyMatch(classified -> uncountedVolumes.get(classified.replica().volumeIndex()));
+    }
+
+    /** Sets {@code holderNodes}. A corrupt replica can be reinstated, and a seal can make an open one current. */
+    private void collectReportedHolders() {
+        holderNodes.clear();
+        holderNodes.addAll(countedNodes);
+        holderNodes.addAll(leavingNodes);
+        for (ClassifiedReplica classified : findOutdatedReplicas()) {
+            Replica replica = classified.replica();
+            if (cluster.locations().isBounded(replica)
+                    || (replica.status() == ReplicaStatus.REPLICA_STATUS_UNFINALIZED
+                            && replica.stamp() >= cluster.blocks().getStamp(blockId))) {
+                addDistinct(holderNodes, classified.nodeIndex());
+            }
+        }
+    }
+
+    /** Returns the nodes that the journaled digest names, or null if {@code holderNodes} and {@code formerHolders} do not tell. */
+    private @Nullable IntList decodeDigest(PossibleHolders possibleHolders, IntList formerHolders) {
+        likelyNodes.clear();
+        likelyNodes.addAll(holderNodes);
+        addAllDistinct(likelyNodes, formerHolders);
+        // A block without a reported replica has no source either.
+        return likelyNodes.isEmpty()
+                ? null
+                : decoder.decodeDigest(
+                        cluster.blocks().getHolderDigest(blockId),
+                        likelyNodes,
+                        possibleHolders.candidates(),
+                        cluster.roster().getNodeCount());
+    }
+
+    private void addUnreportedNode(NodeCounts counts, int nodeIndex, int maxCount) {
+        if (unreportedNodes.size() < maxCount
+                && mayHoldUnreportedReplica(counts, nodeIndex)
+                && !countedNodes.contains(nodeIndex)
+                && !isLeaving(cluster.roster().getNode(nodeIndex))) {
+            addDistinct(unreportedNodes, nodeIndex);
+        }
+    }
+
+    /** A node lists one replica of a block. An outdated one may have been reinstated or replaced until the node has answered. */
+    private boolean mayHoldUnreportedReplica(NodeCounts counts, int nodeIndex) {
+        if (!counts.possibleHolders().nodes().get(nodeIndex)) {
+            return false;
+        }
+        return !counts.answeredNodes().get(nodeIndex)
+                || findOutdatedReplicas().stream().noneMatch(classified -> classified.nodeIndex() == nodeIndex);
+    }
+
+    private static void addAllDistinct(IntArrayList values, IntList addedValues) {
+        for (int position = 0; position < addedValues.size(); position++) {
+            addDistinct(values, addedValues.getInt(position));
+        }
     }
 
     private static boolean addDistinct(IntArrayList values, int value) {

@@ -13,19 +13,19 @@ public final class BlockCounter {
     private final RepairEvidence evidence;
     private final NodeCounts counts;
     private final BitSet presumedAbsentVolumes;
-    private final BitSet countedVolumes;
+    
     private final BlockAssessment assessment;
     private final ReplicationScan scan;
 
-    /** It marks the bound of each block on {@code countedVolumes} as outdated, and any other that seems to be. */
+    /** It also marks the holder digests that seem outdated. */
     BlockCounter(
             ClusterView cluster,
             RepairEvidence evidence,
             NodeCounts counts,
             BitSet presumedAbsentVolumes,
-            BitSet countedVolumes,
+            
             int maxListedCount) {
-        this.countedVolumes = countedVolumes;
+        
         this.cluster = cluster;
         this.evidence = evidence;
         this.counts = counts;
@@ -50,8 +50,8 @@ public final class BlockCounter {
                     PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId), cluster);
             return null;
         }
-        if ((!countedVolumes.isEmpty() && assessment.hasReplicaOn(countedVolumes)) || seemsBoundOutdated(blockId)) {
-            evidence.getUnreportedReplicas().getOutdatedSlots().add(BlockId.getSlot(blockId));
+        if (seemsDigestOutdated(blockId)) {
+            evidence.getOutdatedSlots().add(BlockId.getSlot(blockId));
         }
         RepairPriority priority = assessment.findPriority(counts);
         scan.addClosedBlock(assessment, priority, counts, cluster.blocks());
@@ -59,12 +59,10 @@ public final class BlockCounter {
     }
 
     /** Running copies and awaited nodes are known only on the apply thread. */
-    private boolean seemsBoundOutdated(long blockId) {
-        if (assessment.hasExactBound()
-                || !cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS)) {
-            return false;
-        }
-        int bound = assessment.computeBound(counts, IntList.of());
-        return bound != BlockTable.UNKNOWN_BOUND && bound != cluster.blocks().getReplicaBound(blockId);
+    private boolean seemsDigestOutdated(long blockId) {
+        return cluster.hasHolderDigests()
+                ? assessment.computeDigest(counts, IntList.of(), IntList.of(), IntList.of())
+                        != cluster.blocks().getHolderDigest(blockId)
+                : assessment.mayExceedReplicaBound();
     }
 }

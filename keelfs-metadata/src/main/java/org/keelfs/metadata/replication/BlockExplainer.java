@@ -31,10 +31,6 @@ final class BlockExplainer {
         List<String> sentences = new ArrayList<>();
         if (block.assessBlock(blockId)) {
             sentences.add(explainCopying());
-            int bound = cluster.blocks().getReplicaBound(blockId);
-            if (block.getShortfall() > 0 && bound != BlockTable.UNKNOWN_BOUND) {
-                sentences.add("The journal allows for at most " + bound + " replicas.");
-            }
             sentences.add(explainDeletion());
         } else if (cluster.blocks().exists(blockId)) {
             sentences.add("The block is open, with the pipeline "
@@ -71,8 +67,8 @@ final class BlockExplainer {
         if (block.getDeficit(counts) <= awaitedNodes.size() && !awaitedNodes.isEmpty()) {
             return summary + "Waiting for the report of " + formatNodes(awaitedNodes) + ".";
         }
-        if (counts.unaccountedNodeCount() > 0 && (block.getDeficit(counts) == 0 || block.getReplicaCount() == 0)) {
-            IntList unaccountedNodes = IntArrayList.toList(
+        if (counts.unaccountedNodeCount() > 0 && block.getReplicaCount() == 0) {
+IntList unaccountedNodes = IntArrayList.toList(
                     cluster.accounting().getUnaccountedNodes().stream().mapToInt(RosterNode::index));
             return summary + "Waiting for " + formatNodes(unaccountedNodes) + ", which may hold the others.";
         }
@@ -80,9 +76,8 @@ final class BlockExplainer {
             return summary + "Every node is accounted for, so the block is lost unless a lost node returns.";
         }
         if (block.getDeficit(counts) == 0) {
-            return summary + "Waiting for "
-                    + formatNodes(queue.getBarrier().getUnresolvedNodes())
-                    + ", to which an earlier active server may have copied it.";
+            return summary + "Waiting for the report of " + formatNodes(block.findUnreportedNodes(counts, Integer.MAX_VALUE))
+                    + ", which may hold the others.";
         }
         return summary + "The deficit is " + block.getDeficit(counts) + ". " + explainWaitReason();
     }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.EventLoop;
@@ -28,6 +29,10 @@ public record ClusterView(
 
     boolean isClosed(long blockId) {
         return blocks.exists(blockId) && !blocks.isOpen(blockId);
+    }
+
+    boolean hasHolderDigests() {
+        return blocks.getFeatureVersion().isAtLeast(FeatureVersion.HOLDER_DIGESTS);
     }
 
     /** Returns whether the writer of an open block can append to it without a new stamp. Off the apply thread it is only a hint. */

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.proto.VolumeSet;
+import org.keelfs.metadata.membership.VolumeAccounting;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.metadata.editlog.EditLog;
@@ -12,16 +14,18 @@ final class CopyJournal {
     private static final int MAX_FAILURES_PER_RECORD = 1000;
 
     private final EditLog editLog;
+ private final VolumeAccounting accounting;
     private final CopyTargets.Builder targets = CopyTargets.newBuilder();
     private final List<Runnable> orderSenders = new ArrayList<>();
 
-    CopyJournal(EditLog editLog) {
+    CopyJournal(EditLog editLog, VolumeAccounting accounting) {
+ this.accounting = accounting;
         this.editLog = editLog;
     }
 
     /** Defers {@code orderSender} until {@link #flushBatch}, which must follow in the same task. */
-    void addOrder(long blockId, int targetNode, Runnable orderSender) {
-        targets.addOrderedBuilder().setBlockId(blockId).setNodeIndex(targetNode);
+    void addOrder(long blockId, int targetNode, int holderDigest, Runnable orderSender) {
+        targets.addOrderedBuilder().setBlockId(blockId).setNodeIndex(targetNode).setHolderDigest(holderDigest);
         orderSenders.add(orderSender);
     }
 
@@ -37,9 +41,20 @@ final class CopyJournal {
             return;
         }
 
-        editLog.append(EditRecord.newBuilder().setRoster(RosterEdit.newBuilder().setCopyTargets(targets)));
+        appendEdit(RosterEdit.newBuilder().setCopyTargets(targets));
         orderSenders.forEach(Runnable::run);
         orderSenders.clear();
         targets.clear();
+    }
+
+    /** Appends an edit that can exclude failed volumes. Their failure precedes it, so that a restarted server counts them if they return. */
+    void appendEdit(RosterEdit.Builder edit) {
+        List<Integer> volumeIndexes = accounting.findUnjournaledFailures();
+        if (!volumeIndexes.isEmpty()) {
+            editLog.append(EditRecord.newBuilder()
+                    .setRoster(RosterEdit.newBuilder()
+                            .setFailed(VolumeSet.newBuilder().addAllVolumeIndexes(volumeIndexes))));
+        }
+        editLog.append(EditRecord.newBuilder().setRoster(edit));
     }
 }

@@ -23,21 +23,18 @@ final class CopyLog {
         DRAINING_HOLDER,
         STALE_OR_CORRUPT_REPLICA,
 
-        /** A replica was lost, deleted or denied since this server's start. */
-        REMOVED_REPLICA,
-
-        /** A short pipeline, a raised replication, or a removal before this server's start. */
-        MISSING_REPLICA
+        /** A lost or deleted replica, a short pipeline, or a raised replication. */
+MISSING_REPLICA
     }
 
     private final ClusterView cluster;
-    private final UnreportedReplicas unreported;
+    
     private final Multiset<Cause> causesOfPeriod = EnumMultiset.create(Cause.class);
     private long periodStartNanos;
 
-    CopyLog(ClusterView cluster, UnreportedReplicas unreported) {
+    CopyLog(ClusterView cluster) {
         this.cluster = cluster;
-        this.unreported = unreported;
+        
         periodStartNanos = cluster.nowNanos();
     }
 
@@ -50,9 +47,9 @@ final class CopyLog {
         Cause cause = findCause(block);
         int earlierCount = causesOfPeriod.add(cause, 1);
         if (earlierCount < MAX_LINES_PER_PERIOD) {
-            int bound = cluster.blocks().getReplicaBound(block.getBlockId());
+            
             LOG.info(
-                    "Copying block {} because of {}: target {}, counted on {}, draining on {}, expected on {}, replica bound {}, "
+                    "Copying block {} because of {}: target {}, counted on {}, draining on {}, expected on {}, "
                             + "{} possible holders",
                     block.getBlockId(),
                     cause,
@@ -60,8 +57,7 @@ final class CopyLog {
                     listNames(block.getCountedNodes()),
                     listNames(block.getLeavingNodes()),
                     listNames(expectedNodes),
-                    bound == BlockTable.UNKNOWN_BOUND ? "unknown" : bound,
-                    counts.possibleHolderCount());
+                    counts.possibleHolders().nodes().cardinality());
         } else if (earlierCount == MAX_LINES_PER_PERIOD) {
             LOG.info("Further copies because of {} are not logged for up to {} s", cause, PERIOD.toSeconds());
         }
@@ -75,7 +71,7 @@ final class CopyLog {
         } else if (!block.findOutdatedReplicas().isEmpty()) {
             return Cause.STALE_OR_CORRUPT_REPLICA;
         }
-        return unreported.getRemovedNodeMask(block.getBlockId()) != 0 ? Cause.REMOVED_REPLICA : Cause.MISSING_REPLICA;
+        return  Cause.MISSING_REPLICA;
     }
 
     private List<String> listNames(IntList nodeIndexes) {

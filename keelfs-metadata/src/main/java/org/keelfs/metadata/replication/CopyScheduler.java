@@ -65,7 +65,7 @@ final class CopyScheduler {
         /** Empty unless the copy is part of a {@link ReplicaMove}. */
         final String targetVolumeId;
 
-        boolean journaled;
+        
         boolean cancelled;
         boolean failed;
 
@@ -85,7 +85,8 @@ final class CopyScheduler {
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
     private final OrderSender orders;
-    private final CopyJournal journal;
+    private final HolderTracker holderTracker;
+ private final CopyJournal journal;
     private final LongConsumer completionListener;
     private final RandomGenerator random;
     private final BlockAssessment assessment;
@@ -100,8 +101,7 @@ final class CopyScheduler {
     /** {@code completionListener} gets the block of each copy that has ended. */
     CopyScheduler(
             ClusterView cluster,
-            RepairEvidence evidence,
-            BlockPlacement placement,
+            RepairEvidence evidence, HolderTracker holderTracker, BlockPlacement placement,
             OrderSender orders,
             EditLog editLog,
             Configuration configuration,
@@ -110,7 +110,8 @@ final class CopyScheduler {
         this.evidence = evidence;
         this.placement = placement;
         this.orders = orders;
-        journal = new CopyJournal(editLog);
+        this.holderTracker = holderTracker;
+ journal = new CopyJournal(editLog, cluster.accounting());
         failures = new CopyFailures(
                 cluster.runtime().getClock(),
                 nodeIndex -> cluster.roster().getNode(nodeIndex).rackIndex());
@@ -131,17 +132,14 @@ final class CopyScheduler {
         journal.flushBatch();
     }
 
-    /** Awaits the targets of the copies in flight, whose results an ended epoch does not get. */
-    void awaitRunningCopies() {
-        copiesByBlockId.values().stream()
-                .flatMap(List::stream)
-                .filter(copy -> !copy.failed)
-                .forEach(this::awaitTarget);
-    }
+    CopyJournal getJournal() {
+ return journal;
+ }
 
-    /** Records, also for the other servers, that the node has no current replica, or is ordered to delete it. */
+/** Records, also for the other servers, that the node has no current replica, or is ordered to delete it. */
     void recordDenial(long blockId, int nodeIndex) {
         evidence.removeAwaitedNode(blockId, nodeIndex);
+ holderTracker.recordDenial(blockId, nodeIndex);
         journal.addFailure(blockId, nodeIndex);
     }
 
@@ -168,11 +166,11 @@ final class CopyScheduler {
         return targetNodes;
     }
 
-    /** Returns those of {@link #getTargetNodes} that the block's replica bound includes. */
-    IntList getJournaledTargetNodes(long blockId) {
+    /** Returns those of {@link #getTargetNodes} that may get a current replica. */
+ IntList getPossibleTargetNodes(long blockId) {
         IntList targetNodes = new IntArrayList(0);
         for (Copy copy : copiesByBlockId.getOrDefault(blockId, List.of())) {
-            if (copy.journaled && !copy.failed && cluster.isCurrentOrTruncated(copy.version)) {
+            if (!copy.failed && cluster.isCurrentOrTruncated(copy.version)) {
                 targetNodes.add(copy.targetNode);
             }
         }
@@ -182,12 +180,11 @@ final class CopyScheduler {
     /**
      * Starts one copy of an assessed block.
      *
-     * @param expectedNodes the nodes whose replica is on its way
+     * @param expectedNodes the nodes whose replica is on its way, or may be unreported
      */
     Attempt startCopy(BlockAssessment block, IntList expectedNodes, RackChoice rackChoice) {
         boolean needsNewRack = rackChoice == RackChoice.NEW_ONLY;
-        IntList sourceNodes = new IntArrayList(block.getCountedNodes());
-        sourceNodes.addAll(block.getLeavingNodes());
+        IntList sourceNodes = new IntArrayList(block.getPresentNodes());
         sourceNodes.removeIf(nodeIndex -> !cluster.liveness().isResponsive(nodeIndex));
         int sourceNode = chooseSource(sourceNodes);
         if (sourceNode == BlockPlacement.NO_NODE) {
@@ -256,21 +253,21 @@ final class CopyScheduler {
     }
 
     private void orderCopy(Copy copy) {
-        copiesByBlockId
-                .computeIfAbsent(copy.version.getBlockId(), _ -> new ArrayList<>(1))
+        long blockId = copy.version.getBlockId();
+        int holderDigest = holderTracker.computeDigestForCopy(blockId, getPossibleTargetNodes(blockId), copy.targetNode);
+        copiesByBlockId.computeIfAbsent(blockId, _ -> new ArrayList<>(1))
                 .add(copy);
         outgoing.addCopy(copy.sourceNode, copy.version.getLength());
         incoming.addCopy(copy.targetNode, copy.version.getLength());
         copyCount += copy.isMove() ? 0 : 1;
-        journal.addOrder(copy.version.getBlockId(), copy.targetNode, () -> {
-            copy.journaled = true;
+        journal.addOrder(blockId, copy.targetNode, holderDigest, () -> 
+            
             orders.sendCopyOrder(
                     copy.targetNode,
                     copy.targetVolumeId,
                     copy.sourceNode,
                     copy.version,
-                    result -> handleResult(copy, result));
-        });
+                    result -> handleResult(copy, result)));
     }
 
     /**
@@ -364,8 +361,12 @@ final class CopyScheduler {
     }
 
     private void awaitTarget(Copy copy) {
-        if (cluster.isCurrentOrTruncated(copy.version)) {
-            evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode);
+        long blockId = copy.version.getBlockId();
+        // An append that changes nothing leaves the copy current.
+        if (cluster.isCurrentOrTruncated(copy.version) || !cluster.isClosed(blockId)) {
+            evidence.addAwaitedNode(blockId, copy.targetNode);
+        } else if (cluster.blocks().getStamp(blockId) == copy.version.getGenerationStamp()) {
+            evidence.addShorterReplica(blockId, copy.targetNode);
         }
     }
 
@@ -377,7 +378,8 @@ final class CopyScheduler {
         } else {
             copy.failed = true;
             if (cluster.isCurrentOrTruncated(copy.version)) {
-                journal.addFailure(copy.version.getBlockId(), copy.targetNode);
+                holderTracker.recordDenial(copy.version.getBlockId(), copy.targetNode);
+ journal.addFailure(copy.version.getBlockId(), copy.targetNode);
             }
         }
         if (outcome == Outcome.OUTCOME_DONE) {

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.block.HolderDigest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import org.keelfs.core.version.FeatureVersion;
@@ -15,28 +16,34 @@ import org.keelfs.metadata.proto.ServiceState;
 final class HealthyBlockFilter {
     private final BlockTable blocks;
     private final ReplicaLocations locations;
-    /** All ones if a bound that differs from the target needs a record, and otherwise 0. */
-    private final int boundMask;
+    /** Every bit of a digest if blocks have holder digests, and otherwise 0. */
+    private final int digestMask;
 
     private final IntArrayList volumeIndexes = new IntArrayList();
 
     /** One bit that stands for the volume's rack, or none unless the volume is present and in service. */
     private final long[] rackBitsByVolume;
 
+ private final long[] digestTermsByVolume;
+
     HealthyBlockFilter(ClusterView cluster, BitSet presumedAbsentVolumes) {
         blocks = cluster.blocks();
         locations = cluster.locations();
-        boundMask = blocks.getFeatureVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS) ? -1 : 0;
+        digestMask = cluster.hasHolderDigests() ? Integer.MAX_VALUE : 0;
         BitSet uncountedVolumes = cluster.accounting().getUncountedVolumes().getVolumes();
         rackBitsByVolume = new long[cluster.roster().getVolumeCount()];
-        for (RosterNode node : cluster.roster().getNodes()) {
+        digestTermsByVolume = new long[rackBitsByVolume.length];
+ for (RosterNode node : cluster.roster().getNodes()) {
             cluster.roster()
                     .streamVolumes(node)
                     .filter(volume -> node.serviceState() == ServiceState.IN_SERVICE
-                            && volume.index() < rackBitsByVolume.length
+                            && node.index() < HolderDigest.MAX_NODE_COUNT && volume.index() < rackBitsByVolume.length
                             && !uncountedVolumes.get(volume.index())
                             && BlockAssessment.isPresent(volume, presumedAbsentVolumes))
-                    .forEach(volume -> rackBitsByVolume[volume.index()] = 1L << (node.rackIndex() % Long.SIZE));
+                    .forEach(volume -> {
+rackBitsByVolume[volume.index()] = 1L << (node.rackIndex() % Long.SIZE);
+ digestTermsByVolume[volume.index()] = HolderDigest.getTerm(node.index());
+});
         }
     }
 
@@ -64,17 +71,19 @@ final class HealthyBlockFilter {
         return healthyBits;
     }
 
-    /** Returns 0 if the numbers of replicas and of racks, and the bound, all equal the block's target, and otherwise a positive value. */
+    /** Returns 0 if the numbers of replicas and of racks equal the block's target and its digest is exact, and otherwise a positive value. */
     private int computeMismatch(long blockId) {
         locations.collectCurrentVolumes(blockId, volumeIndexes);
         long rackBits = 0;
+ long termSum = 0;
         for (int position = 0; position < volumeIndexes.size(); position++) {
             int volumeIndex = volumeIndexes.getInt(position);
             rackBits |= volumeIndex < rackBitsByVolume.length ? rackBitsByVolume[volumeIndex] : 0;
+ termSum += volumeIndex < digestTermsByVolume.length ? digestTermsByVolume[volumeIndex] : 0;
         }
         int target = blocks.getReplication(blockId);
         return (Long.bitCount(rackBits) ^ target)
                 | (volumeIndexes.size() ^ target)
-                | ((blocks.getReplicaBound(blockId) ^ target) & boundMask);
+                | ((blocks.getHolderDigest(blockId) ^ HolderDigest.encodeTermSum(termSum)) & digestMask);
     }
 }

@@ -65,7 +65,7 @@ final class NodeCounter {
         }
         return new NodeCounts(
                 cluster.accounting().getUnaccountedNodeCount(),
-                barrier.countPossibleHolders(),
+                barrier.getPossibleHolders(),
                 placement.getWritableNodeCount(),
                 placement.getWritableRacks(),
                 placement.getLargestRacks(),

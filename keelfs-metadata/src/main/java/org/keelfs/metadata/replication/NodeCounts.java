@@ -9,13 +9,12 @@ import org.keelfs.metadata.placement.WritableRack;
  * The facts about the whole cluster that a block's assessment depends on, in a form that any thread may read.
  *
  * @param unaccountedNodeCount the nodes with a volume that is neither reported nor declared lost
- * @param possibleHolderCount see {@link ReportBarrier#countPossibleHolders}
  * @param rackReturning whether some nodes of a lost rack may be back, and the others may follow with their replicas
  * @param answeredNodes see {@link ReportBarrier#getAnsweredNodes}
  */
 record NodeCounts(
         int unaccountedNodeCount,
-        int possibleHolderCount,
+        PossibleHolders possibleHolders,
         int writableNodeCount,
         IntSet writableRacks,
         List<WritableRack> largestRacks,

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.proto.HolderDigests;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -44,7 +45,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private static final Duration SWEEP_AGE = Duration.ofSeconds(30);
 
     /** A closed block as an append found it. */
-    private record ReopenedBlock(ReplicaVersion version, int[] awaitedNodes) {}
+    private record ReopenedBlock(ReplicaVersion version, IntList awaitedNodes) {}
 
     private final ClusterView cluster;
     private final BlockTable blocks;
@@ -56,16 +57,24 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final SlotSet slotsOpenedAfterStart;
 
     private final PendingDeletions pendingDeletions;
-    private final UnreportedReplicas unreported;
+    
+    /** The closed blocks whose journaled holder digest may differ from the computed one. */
+    private final SlotSet outdatedSlots;
+
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
     private final Map<Long, ReopenedBlock> reopenedBlocksById = new HashMap<>();
+    
+    /** The nodes whose replica an append without a new stamp has outdated before its report. A seal can make it current again. */
+    private final BlockNodeQueue shorterReplicas;
+
     private final QueuedSlots queuedSlots;
     private final BlockNodeQueue awaitedNodes;
 
-    /** The members of the closes that were replayed during startup, and unreported copy targets, until they are awaited. */
+    /** The members of the closes that were replayed during startup, until they are awaited. */
     private final BlockNodeQueue replayedMembers;
 
     private @Nullable Cancellable sweepTimer;
+ private boolean active;
 
     /** Starts listening. Call it before any other report listener of this package is added. */
     public RepairEvidence(ClusterView cluster, TableMemory memory) {
@@ -74,18 +83,19 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         slotsWithLostReplica = new SlotSet(memory);
         slotsOpenedAfterStart = new SlotSet(memory);
         pendingDeletions = new PendingDeletions(cluster);
-        unreported = new UnreportedReplicas(cluster, memory);
+        outdatedSlots = new SlotSet(memory);
         queuedSlots = new QueuedSlots(memory);
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
-        blocks.addListener(this);
+        shorterReplicas = new BlockNodeQueue(memory, "shorter-replicas");
+ blocks.addListener(this);
         cluster.roster().addListener(this);
         cluster.locations().addBlockReportListener(this);
     }
 
     @Override
     public void onBlockReopening(long blockId) {
-        reopenedBlocksById.put(blockId, new ReopenedBlock(cluster.getVersion(blockId), getAwaitedNodes(blockId)));
+        reopenedBlocksById.put(blockId, new ReopenedBlock(cluster.getVersion(blockId), new IntArrayList(getAwaitedNodes(blockId))));
     }
 
     @Override
@@ -99,7 +109,6 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     @Override
     public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
         saveForUndo(blockId);
-        boolean hasUnknownHistory = wasOpenedBeforeStart(blockId) && !reopenedBlocksById.containsKey(blockId);
         forgetBlock(blockId);
         boolean started = isStarted();
         IntPredicate isResolved = started ? createResolvedFilter(blockId) : _ -> false;
@@ -111,49 +120,27 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         ReopenedBlock reopened = reopenedBlocksById.remove(blockId);
         if (reopened != null && reopened.version().equals(cluster.getVersion(blockId))) {
             // An append that changes neither stamp nor length leaves the replicas outside its pipeline current.
-            Arrays.stream(reopened.awaitedNodes()).forEach(nodeIndex -> addAwaitedNode(blockId, nodeIndex));
-            return;
+            reopened.awaitedNodes().forEach((int nodeIndex) -> addAwaitedNode(blockId, nodeIndex));
+        } else if (reopened != null && reopened.version().getGenerationStamp() == blocks.getStamp(blockId)) {
+            reopened.awaitedNodes().forEach((int nodeIndex) -> addShorterReplica(blockId, nodeIndex));
         }
-        unreported.clearState(blockId);
-        if (started && unreported.isActive()) {
-            int bound = hasBounds()
-                    ? blocks.getReplicaBound(blockId)
-                    : hasUnknownHistory ? blocks.getReplication(blockId) : memberNodeIndexes.length;
-            unreported.lowerLimit(blockId, Math.max(0, bound - memberNodeIndexes.length));
+        if (blocks.isSealed(blockId)) {
+            onPrefixSealed(blockId);
         }
     }
 
     @Override
     public void onPrefixSealed(long blockId) {
-        unreported.clearLimit(blockId);
-        if (unreported.isActive()) {
-            unreported.getOutdatedSlots().add(BlockId.getSlot(blockId));
-        }
+        Arrays.stream(shorterReplicas.getNodes(blockId)).forEach(nodeIndex -> addAwaitedNode(blockId, nodeIndex));
+        shorterReplicas.removeBlock(blockId);
     }
 
-    /** Feature version 3 has no bound that survives a change of the replication. */
-    @Override
-    public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
-        if (hasBounds() || !unreported.isActive() || blocks.isOpen(blockId) || newReplication < oldReplication) {
-            return;
-        }
-        int loweredReplication = blocks.getLoweredReplication(blockId);
-        if (loweredReplication > 0 || blocks.getReplicaBound(blockId) != BlockTable.UNKNOWN_BOUND) {
-            int replicaCount = cluster.locations().getCurrentNodes(blockId).length;
-            unreported.lowerLimit(blockId, Math.max(0, Math.max(oldReplication, loweredReplication) - replicaCount));
-        }
-    }
-
-    @Override
+@Override
     public void onBlockDeleted(long blockId) {
         reopenedBlocksById.remove(blockId);
-        saveForUndo(blockId);
+ shorterReplicas.removeBlock(blockId);
+ saveForUndo(blockId);
         forgetBlock(blockId);
-    }
-
-    @Override
-    public void onReplicaLeaving(Replica replica, List<Replica> replicas) {
-        unreported.recordRemoval(replica, replicas);
     }
 
     @Override
@@ -172,42 +159,25 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     /** The active server follows its own copies in {@link CopyScheduler}. */
     @Override
     public void onCopyTargetsChanged(CopyTargets targets) {
-        for (CopyTargets.Target target : targets.getFailedList()) {
-            if (blocks.exists(target.getBlockId())) {
-                unreported.addRemovedNode(target.getBlockId(), target.getNodeIndex());
-            }
-        }
-        if (unreported.isActive()) {
-            return;
-        }
-        targets.getFailedList().forEach(target -> removeAwaitedNode(target.getBlockId(), target.getNodeIndex()));
-        for (CopyTargets.Target target : targets.getOrderedList()) {
-            unreported.clearLimit(target.getBlockId());
-            awaitCopy(target.getBlockId(), target.getNodeIndex());
+        if (!active) {
+            targets.getFailedList().forEach(target -> removeAwaitedNode(target.getBlockId(), target.getNodeIndex()));
+            targets.getOrderedList().forEach(target -> removeAwaitedNodes(target.getBlockId()));
         }
     }
 
     @Override
-    public void onReplicaBoundsChanged(ReplicaBounds bounds) {
-        IntArrayList volumeIndexes = new IntArrayList();
-        for (int index = 0; index < bounds.getBlockIdsCount() && !unreported.isActive(); index++) {
-            long blockId = bounds.getBlockIds(index);
-            unreported.addRemovedNodes(blockId, bounds.getRemovedNodeMasks(index));
-            // The active server has seen no removal if a holder was lost before it had reported there.
-            cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
-            for (int position = 0; position < volumeIndexes.size(); position++) {
-                RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
-                if (volume.isLost()) {
-                    unreported.addRemovedNode(blockId, volume.nodeIndex());
-                }
-            }
-            unreported.clearLimit(blockId);
+    public void onHolderDigestsChanged(HolderDigests digests) {
+        for (int index = 0; index < digests.getBlockIdsCount() && !active; index++) {
+            removeAwaitedNodes(digests.getBlockIds(index));
         }
     }
 
     @Override
     public void onReplicaChanged(long blockId) {
         int[] _ = getAwaitedNodes(blockId);
+ if (shorterReplicas.size() > 0) {
+ shorterReplicas.removeIf(blockId, nodeIndex -> hasReportedFinalizedReplica(blockId, nodeIndex));
+ }
     }
 
     @Override
@@ -232,8 +202,12 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         return pendingDeletions;
     }
 
-    UnreportedReplicas getUnreportedReplicas() {
-        return unreported;
+    SlotSet getOutdatedSlots() {
+        return outdatedSlots;
+    }
+
+    void setActive(boolean active) {
+        this.active = active;
     }
 
     QueuedSlots getQueuedSlots() {
@@ -274,9 +248,22 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         return awaitedNodes.getNodes(blockId);
     }
 
+    /** The wait for a replica of an open block begins at its close, if the append has changed nothing. */
     void addAwaitedNode(long blockId, int nodeIndex) {
-        if (!createResolvedFilter(blockId).test(nodeIndex)) {
+        if (blocks.exists(blockId) && blocks.isOpen(blockId)) {
+            reopenedBlocksById
+                    .computeIfAbsent(blockId, _ -> new ReopenedBlock(cluster.getVersion(blockId), new IntArrayList()))
+                    .awaitedNodes()
+                    .add(nodeIndex);
+        } else if (!createResolvedFilter(blockId).test(nodeIndex)) {
             addNode(awaitedNodes, blockId, nodeIndex);
+        }
+    }
+
+    /** Records that the node has probably stored a shorter replica with the block's stamp. */
+    void addShorterReplica(long blockId, int nodeIndex) {
+        if (!hasReportedFinalizedReplica(blockId, nodeIndex)) {
+            shorterReplicas.addLast(blockId, nodeIndex, cluster.nowNanos());
         }
     }
 
@@ -302,24 +289,17 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         return blockIds;
     }
 
-    /** The bound and the barrier cover the copies that are replayed during startup. */
-    private void awaitCopy(long blockId, int nodeIndex) {
-        if (!cluster.isClosed(blockId) || !isStarted()) {
-            return;
-        }
-        if (hasReportedVolume(nodeIndex)) {
-            addAwaitedNode(blockId, nodeIndex);
-        } else {
-            addNode(replayedMembers, blockId, nodeIndex);
-        }
-    }
-
-    private boolean hasBounds() {
-        return blocks.getFeatureVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS);
+    /**
+     * Another server's digest makes these entries needless: it names the nodes that are still awaited, and after a promotion the
+     * barrier settles them.
+     */
+    private void removeAwaitedNodes(long blockId) {
+        awaitedNodes.removeBlock(blockId);
+        replayedMembers.removeBlock(blockId);
     }
 
     /** Returns whether the startup safe mode has ended. */
-    boolean isStarted() {
+    private boolean isStarted() {
         return cluster.safeMode().getStartupPhase() == SafeModeStatus.StartupPhase.FINISHED;
     }
 
@@ -377,6 +357,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
     }
 
+    private boolean hasReportedFinalizedReplica(long blockId, int nodeIndex) {
+        return cluster.locations().getReplicas(blockId).stream()
+                .anyMatch(classified -> classified.nodeIndex() == nodeIndex && classified.replica().isFinalized());
+    }
+
     private boolean hasReportedVolume(int nodeIndex) {
         return cluster.roster()
                 .hasVolume(
@@ -405,16 +390,14 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
                                         == VolumeAccounting.ReportState.STREAMING);
     }
 
-    /** As after a reload, an undone block keeps its awaited nodes and has only its bound. */
+    /** As after a reload, an undone block keeps its awaited nodes. */
     private void saveForUndo(long blockId) {
         if (blocks.getUndoLog().isRecording()) {
             int[] awaited = awaitedNodes.getNodes(blockId);
             int[] replayed = replayedMembers.getNodes(blockId);
-            int removedNodeMask = unreported.getRemovedNodeMask(blockId);
+            
             blocks.getUndoLog().addAction(() -> {
-                unreported.addRemovedNodes(blockId, removedNodeMask);
                 forgetBlock(blockId);
-                unreported.clearLimit(blockId);
                 Arrays.stream(awaited).forEach(nodeIndex -> addNode(awaitedNodes, blockId, nodeIndex));
                 Arrays.stream(replayed).forEach(nodeIndex -> addNode(replayedMembers, blockId, nodeIndex));
             });
@@ -422,9 +405,8 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     }
 
     private void forgetBlock(long blockId) {
-        awaitedNodes.removeBlock(blockId);
-        replayedMembers.removeBlock(blockId);
-        slotsOpenedAfterStart.remove(BlockId.getSlot(blockId));
+        removeAwaitedNodes(blockId);
+ slotsOpenedAfterStart.remove(BlockId.getSlot(blockId));
         slotsWithLostReplica.remove(BlockId.getSlot(blockId));
     }
 }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.core.BlockId;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.BitSet;
@@ -57,7 +58,7 @@ public final class RepairManager implements AutoCloseable {
     private static final double BUSIEST_NODE_FACTOR = 1.1;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
 
-    /** How far the replicas of returning volumes have been added to the replica bounds. */
+    /** How far the replicas of returning volumes have been added to the holder digests. */
     private enum CountPhase {
         IDLE,
         SCANNING,
@@ -221,7 +222,7 @@ public final class RepairManager implements AutoCloseable {
             int maxListedCount,
             @Nullable QueuedSlots queuedSlots,
             Consumer<ReplicationScan> callback) {
-        scanner.scanBlocks(counts, presumedAbsentVolumes, new BitSet(0), maxListedCount, queuedSlots, scan -> {
+        scanner.scanBlocks(counts, presumedAbsentVolumes, maxListedCount, queuedSlots, scan -> {
             if (!closed) {
                 callback.accept(scan);
             }
@@ -231,7 +232,7 @@ public final class RepairManager implements AutoCloseable {
     /** Returns a counter that assesses selected blocks as {@link #scanBlocks} does. */
     public BlockCounter createBlockCounter(BitSet presumedAbsentVolumes, int maxListedCount) {
         return new BlockCounter(
-                cluster, evidence, nodeCounter.countNodes(), presumedAbsentVolumes, new BitSet(0), maxListedCount);
+                cluster, evidence, nodeCounter.countNodes(), presumedAbsentVolumes, maxListedCount);
     }
 
     /** Returns why the block is or is not being copied or deleted, in sentences for an operator. Accepts any id. */
@@ -254,13 +255,13 @@ public final class RepairManager implements AutoCloseable {
 
     private void handleTick() {
         scanNeeded |= barrier.collectAnswers();
-        // After a finalization, the scan gives the older blocks their replica bounds.
+        // After a finalization, the scan gives the older blocks their holder digests.
         scanNeeded |=
                 featureVersionNumber != cluster.blocks().getFeatureVersion().getNumber();
         featureVersionNumber = cluster.blocks().getFeatureVersion().getNumber();
-        evidence.getUnreportedReplicas().clearLimitsAfterRestore();
+        
         countReturningVolumes();
-        queue.getBounds().resumeWork();
+        queue.getDigests().resumeWork();
         appendHolds.releaseAppends();
         if (cluster.safeMode().isOn()) {
             scanNeeded = true;
@@ -284,19 +285,17 @@ public final class RepairManager implements AutoCloseable {
         }
     }
 
-    /** A scan marks the bounds that lack their replicas. It also runs in safe mode, because the journaled return waits for it. */
+    /** A scan marks the digests that lack their replicas. It also runs in safe mode, because the journaled return waits for it. */
     private void countReturningVolumes() {
         UncountedVolumes volumes = cluster.accounting().getUncountedVolumes();
-        if (countPhase == CountPhase.JOURNALING && queue.getBounds().isPassComplete()) {
+        if (countPhase == CountPhase.JOURNALING && queue.getDigests().isPassComplete()) {
             volumes.finishCount();
             countPhase = CountPhase.IDLE;
         }
-        BitSet countedVolumes =
-                countPhase == CountPhase.IDLE ? volumes.beginCount(cluster.accounting()) : new BitSet(0);
-        if (!countedVolumes.isEmpty()) {
-            countPhase = CountPhase.SCANNING;
-            scanner.scanBlocks(nodeCounter.countNodes(), new BitSet(0), countedVolumes, 0, null, _ -> {
-                queue.getBounds().beginPass();
+        if (countPhase == CountPhase.IDLE && !volumes.beginCount(cluster.accounting()).isEmpty()) {
+countPhase = CountPhase.SCANNING;
+            scanner.scanBlocks(nodeCounter.countNodes(), new BitSet(0), 0, null, _ -> {
+                queue.getDigests().beginPass();
                 countPhase = CountPhase.JOURNALING;
             });
         }
@@ -376,6 +375,32 @@ public final class RepairManager implements AutoCloseable {
         public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
             refreshNeeded |= newReplication > oldReplication;
             queue.enqueueBlock(blockId);
+        }
+
+        @Override
+        public void onPrefixSealed(long blockId) {
+            queue.getDigests().markOutdated(blockId);
+        }
+
+        /** No scan runs in safe mode. */
+        @Override
+        public void onCurrentReplicaLost(long blockId) {
+            if (cluster.isClosed(blockId)) {
+                evidence.getOutdatedSlots().add(BlockId.getSlot(blockId));
+            }
+        }
+
+        /** Before the node has answered, an earlier epoch can have copied the block to it after this removal. */
+        @Override
+        public void onReplicaRemoved(long blockId, int nodeIndex) {
+            if (cluster.isClosed(blockId) && hasNodeAnswered(nodeIndex)) {
+                queue.getHolderTracker().recordDenial(blockId, nodeIndex);
+            }
+        }
+
+        @Override
+        public void onBlockDeleted(long blockId) {
+            queue.getHolderTracker().removeDenials(blockId);
         }
 
         /** A block that awaits incremental reports is enqueued by the last of them, or by the auditor. */

@@ -33,7 +33,8 @@ final class RepairQueue implements AutoCloseable {
     private final ReportBarrier barrier;
     private final CopyScheduler copies;
     private final ReplicaTrimmer trimmer;
-    private final ReplicaBoundWriter bounds;
+    private final HolderTracker holderTracker;
+ private final HolderDigestWriter digests;
     private final CopyLog copyLog;
     private final BlockAssessment assessment;
     private final QueuedSlots queuedSlots;
@@ -57,11 +58,11 @@ final class RepairQueue implements AutoCloseable {
         queuedSlots = evidence.getQueuedSlots();
         this.barrier = barrier;
         assessment = new BlockAssessment(cluster, evidence);
-        copies =
-                new CopyScheduler(cluster, evidence, placement, orders, editLog, configuration, this::handleCompletion);
+        holderTracker = new HolderTracker(cluster, evidence, nodeCounter);
+ copies = new CopyScheduler(cluster, evidence, holderTracker, placement, orders, editLog, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, copies, this::handleCompletion);
-        bounds = new ReplicaBoundWriter(cluster, evidence, nodeCounter, copies, editLog);
-        copyLog = new CopyLog(cluster, evidence.getUnreportedReplicas());
+        digests = new HolderDigestWriter(cluster, evidence, nodeCounter, holderTracker, copies, editLog, this::enqueueBlock);
+        copyLog = new CopyLog(cluster);
     }
 
     long getRackMoveCount() {
@@ -72,8 +73,11 @@ final class RepairQueue implements AutoCloseable {
         return copies;
     }
 
-    ReplicaBoundWriter getBounds() {
-        return bounds;
+    HolderTracker getHolderTracker() {
+ return holderTracker;
+ }
+
+ HolderDigestWriter getDigests() { return digests;
     }
 
     ReportBarrier getBarrier() {
@@ -94,12 +98,13 @@ final class RepairQueue implements AutoCloseable {
 
     /** Queues the block if it needs work. Accepts any block id, also while a record is being applied. */
     void enqueueBlock(long blockId) {
-        if (closed) {
+        if (closed || !assessment.assessBlock(blockId)) {
             return;
         }
-        NodeCounts counts = nodeCounter.countNodes();
-        RepairPriority priority =
-                bounds.assessAndLimitBlock(assessment, blockId, counts) ? assessment.findPriority(counts) : null;
+        if (cluster.hasHolderDigests() && !assessment.hasExactDigest()) {
+            digests.markOutdated(blockId);
+        }
+        RepairPriority priority = assessment.findPriority(nodeCounter.countNodes());
         if (priority != null) {
             addBlock(priority, blockId);
         }
@@ -118,8 +123,7 @@ final class RepairQueue implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        bounds.close();
-        copies.awaitRunningCopies();
+        digests.close();
     }
 
     private void addBlock(RepairPriority priority, long blockId) {
@@ -182,10 +186,15 @@ final class RepairQueue implements AutoCloseable {
         // In this order, an incremental report that arrives in between is counted twice rather than not at all.
         IntList expectedNodes = copies.getTargetNodes(blockId);
         expectedNodes.addAll(IntList.of(evidence.getAwaitedNodes(blockId)));
-        if (!bounds.assessAndLimitBlock(assessment, blockId, counts)) {
+        if (!assessment.assessBlock(blockId)) {
             return Attempt.IMPOSSIBLE;
         }
-        int unorderedCount = assessment.getDeficit(counts) - expectedNodes.size();
+        if (assessment.getShortfall() > 0) {
+            IntList unreportedNodes = assessment.findUnreportedNodes(counts, assessment.getShortfall());
+            unreportedNodes.removeAll(expectedNodes);
+            expectedNodes.addAll(unreportedNodes);
+        }
+        int unorderedCount = assessment.getShortfall() - expectedNodes.size();
         if (unorderedCount > 0 && assessment.getReplicaCount() > 0) {
             boolean isDrainCopy = assessment.hasTargetWithDrainingNodes();
             boolean acceptsAnyRack =

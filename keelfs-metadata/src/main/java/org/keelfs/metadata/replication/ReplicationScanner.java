@@ -28,13 +28,12 @@ final class ReplicationScanner {
     /**
      * Starts a pass. The call and {@code callback} run on the apply thread.
      *
-     * @param countedVolumes the returning volumes whose blocks need new replica bounds
      * @param queue if present, is brought up to date with the blocks that need work
      */
     void scanBlocks(
             NodeCounts counts,
             BitSet presumedAbsentVolumes,
-            BitSet countedVolumes,
+            
             int maxListedCount,
             @Nullable QueuedSlots queue,
             Consumer<ReplicationScan> callback) {
@@ -49,7 +48,7 @@ final class ReplicationScanner {
         IntStream.range(0, taskCount)
                 .forEach(taskIndex -> pool.execute(() -> {
                     BlockCounter counter = new BlockCounter(
-                            cluster, evidence, counts, presumedAbsentVolumes, countedVolumes, maxListedCount);
+                            cluster, evidence, counts, presumedAbsentVolumes, maxListedCount);
                     HealthyBlockFilter filter = new HealthyBlockFilter(cluster, presumedAbsentVolumes);
                     int toSlot = Math.min(slotCount, (taskIndex + 1) * slotsPerTask);
                     for (int firstSlot = taskIndex * slotsPerTask; firstSlot < toSlot; firstSlot += Long.SIZE) {

@@ -1,5 +1,8 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.membership.RosterListener;
+import org.keelfs.metadata.membership.Roster;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -22,19 +25,31 @@ final class ReportBarrier implements AutoCloseable {
     /** After this long, only the copies that an unreported replica could make needless are held. Within P5's 10 s. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    /** In a cluster of at most this many nodes, each is a candidate in the search for a digest's nodes. */
+    private static final int MAX_SEARCHED_NODE_COUNT = 32;
+
     private final ClusterView cluster;
     private final RepairEvidence evidence;
 
     private final OrderSender orders;
     private final long epoch;
     private final long deadlineNanos;
-    private final boolean promotedAfterStartup;
+    private final Events events = new Events();
 
     /** The nodes that have neither reported and answered, nor been declared lost. */
     private final IntSet unresolvedNodes = new IntLinkedOpenHashSet();
 
     private BitSet answeredNodes = new BitSet();
     private boolean passed;
+
+    /** Null after a change. */
+    private @Nullable PossibleHolders possibleHolders;
+
+    /** Derived from the roster, which changes less often than the report states. */
+    private final BitSet restoredNodes = new BitSet();
+
+    private final BitSet candidates = new BitSet();
+    private boolean rosterChanged = true;
 
     /** Create it at the promotion to {@code epoch}. */
     ReportBarrier(ClusterView cluster, RepairEvidence evidence, OrderSender orders, long epoch) {
@@ -43,10 +58,12 @@ final class ReportBarrier implements AutoCloseable {
         this.orders = orders;
         this.epoch = epoch;
         deadlineNanos = cluster.nowNanos() + TIMEOUT.toNanos();
-        promotedAfterStartup = evidence.isStarted();
+        
         IntStream.range(0, cluster.roster().getNodeCount()).forEach(unresolvedNodes::add);
         cluster.accounting().getUncountedVolumes().beginEpoch(cluster.roster(), cluster.accounting());
-        publishAnswers();
+ evidence.setActive(true);
+ cluster.roster().addListener(events);
+ cluster.accounting().addListener(events);
     }
 
     /** Takes the new answers, and returns whether that can have changed a block's assessment. */
@@ -67,9 +84,12 @@ final class ReportBarrier implements AutoCloseable {
         }
         boolean hasNewAnswer = !newAnsweredNodes.equals(answeredNodes);
         answeredNodes = newAnsweredNodes;
-        publishAnswers();
         passed |= !hasLaggingNode || cluster.nowNanos() - deadlineNanos >= 0;
-        return unresolvedNodes.removeIf((int nodeIndex) -> isResolved(nodeIndex)) || hasNewAnswer;
+        boolean hasResolvedNode = unresolvedNodes.removeIf((int nodeIndex) -> isResolved(nodeIndex));
+        if (hasResolvedNode) {
+            possibleHolders = null;
+        }
+        return hasResolvedNode || hasNewAnswer;
     }
 
     /** Returns whether repairs may start. */
@@ -82,19 +102,11 @@ final class ReportBarrier implements AutoCloseable {
         return unresolvedNodes.isEmpty();
     }
 
-    IntList getUnresolvedNodes() {
-        return new IntArrayList(unresolvedNodes);
-    }
-
-    /**
-     * Returns the number of nodes that may hold a replica without this server's knowledge. Without replica bounds, a former standby
-     * excludes the nodes that have reported, because it awaits the journaled targets of its predecessor's copies.
-     */
-    int countPossibleHolders() {
-        boolean countsUnansweredNodes =
-                !promotedAfterStartup || cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS);
-        return Math.max(
-                cluster.accounting().getPossibleHolderCount(), countsUnansweredNodes ? unresolvedNodes.size() : 0);
+    PossibleHolders getPossibleHolders() {
+        if (possibleHolders == null) {
+            possibleHolders = findPossibleHolders();
+        }
+        return possibleHolders;
     }
 
     /** Returns a snapshot of the nodes that have answered. An earlier epoch may delete any replica of another node. */
@@ -104,18 +116,41 @@ final class ReportBarrier implements AutoCloseable {
 
     @Override
     public void close() {
-        evidence.getUnreportedReplicas().endEpoch();
+        cluster.accounting().removeListener(events);
+ cluster.roster().removeListener(events);
+ evidence.setActive(false);
         cluster.accounting().getUncountedVolumes().endEpoch();
         evidence.getPendingDeletions().clear();
     }
 
-    /** A node can answer while the replica map still has entries of its interrupted first report. */
-    private void publishAnswers() {
-        BitSet confirmedNodes = new BitSet();
-        answeredNodes.stream()
-                .filter(nodeIndex -> !cluster.accounting().isPossibleHolder(nodeIndex))
-                .forEach(confirmedNodes::set);
-        evidence.getUnreportedReplicas().setAnsweredNodes(answeredNodes, confirmedNodes);
+    private PossibleHolders findPossibleHolders() {
+        BitSet nodes = cluster.accounting().copyPossibleHolders();
+        unresolvedNodes.forEach((int nodeIndex) -> nodes.set(nodeIndex));
+        if (nodes.isEmpty()) {
+            return PossibleHolders.NONE;
+        }
+        if (rosterChanged) {
+            rosterChanged = false;
+            classifyNodes();
+        }
+        BitSet restoredHolders = (BitSet) restoredNodes.clone();
+        restoredHolders.and(nodes);
+        BitSet allCandidates = (BitSet) candidates.clone();
+        allCandidates.or(nodes);
+        return new PossibleHolders(nodes, restoredHolders, allCandidates);
+    }
+
+    private void classifyNodes() {
+        Roster roster = cluster.roster();
+        for (RosterNode node : roster.getNodes()) {
+            restoredNodes.set(
+                    node.index(),
+                    roster.hasVolume(node, volume -> volume.restored() && !volume.failed() && !volume.isLost()));
+            candidates.set(
+                    node.index(),
+                    roster.getNodeCount() <= MAX_SEARCHED_NODE_COUNT
+                            || roster.hasVolume(node, volume -> volume.failed() || volume.isLost()));
+        }
     }
 
     private boolean isResolved(int nodeIndex) {
@@ -133,5 +168,19 @@ final class ReportBarrier implements AutoCloseable {
                 .forEach(blockId -> evidence.getPendingDeletions()
                         .addDeletion(blockId, nodeIndex, orders)
                         .handleOutcome(Outcome.OUTCOME_UNKNOWN));
+    }
+
+    private final class Events implements RosterListener, Runnable {
+        @Override
+        public void onRosterChanged() {
+            rosterChanged = true;
+            possibleHolders = null;
+        }
+
+        /** A volume's report state has changed. */
+        @Override
+        public void run() {
+            possibleHolders = null;
+        }
     }
 }

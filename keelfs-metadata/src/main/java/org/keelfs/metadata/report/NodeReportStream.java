@@ -1,5 +1,6 @@
 package org.keelfs.metadata.report;
 
+import org.keelfs.metadata.block.BlockReportListener;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
@@ -364,11 +365,19 @@ final class NodeReportStream implements SweepScheduler.Participant {
         }
         context.applyLoop()
                 .execute(() -> context.locations()
-                        .notifyBlockReportListeners(
-                                listener -> changes.forEach(change -> listener.onReplicaChanged(change.getBlockId()))));
+                        .notifyBlockReportListeners(listener -> changes.forEach(change -> notifyChange(listener, change))));
         if (appliedSequence - acknowledgedSequence >= ReportProtocols.ACKNOWLEDGEMENT_CHANGE_COUNT) {
             sendAcknowledgement(IntList.of());
         }
+    }
+
+    /** Called on the apply thread. */
+    private void notifyChange(BlockReportListener listener, ReplicaChange change) {
+        RosterNode node = change.getStatus() == ReplicaStatus.REPLICA_STATUS_REMOVED ? context.roster().findNode(nodeName) : null;
+        if (node != null) {
+            listener.onReplicaRemoved(change.getBlockId(), node.index());
+        }
+        listener.onReplicaChanged(change.getBlockId());
     }
 
     private void recheckReplicas(RecheckRequest request) {

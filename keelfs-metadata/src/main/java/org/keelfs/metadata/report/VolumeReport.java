@@ -221,7 +221,7 @@ final class VolumeReport {
         }
     }
 
-    /** Once the volume's return is applied, the replica bounds include its replicas, so only a full report may remove them. */
+    /** Once the volume's return is applied, the holder digests include its replicas, so only a full report may remove them. */
     private boolean isPurgeOutdated() {
         return phase == Phase.PURGING
                 && !failed

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.server;
 
+import org.keelfs.metadata.proto.HolderDigests;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -82,7 +83,11 @@ public record MetadataState(
                 record.getRoster()
                         .getCopyTargets()
                         .getOrderedList()
-                        .forEach(target -> blocks.recordCopyOrder(target.getBlockId()));
+                        .forEach(target -> blocks.recordCopyOrder(target.getBlockId(), target.getHolderDigest()));
+                HolderDigests digests = record.getRoster().getHolderDigests();
+                for (int index = 0; index < digests.getBlockIdsCount(); index++) {
+                    blocks.setHolderDigest(digests.getBlockIds(index), digests.getDigests(index));
+                }
                 ReplicaBounds bounds = record.getRoster().getReplicaBounds();
                 for (int index = 0; index < bounds.getBlockIdsCount(); index++) {
                     blocks.setReplicaBound(bounds.getBlockIds(index), bounds.getBounds(index));
@@ -97,6 +102,9 @@ public record MetadataState(
                                     record.getSafeMode().getRollbackOverride().getFileIdOffset());
                     markRestoredLeases(_ -> true);
                     namespace.getChangeFeed().stopWatches();
+                    if (features.getVersion().isAtLeast(FeatureVersion.HOLDER_DIGESTS)) {
+                        roster.markVolumesRestored();
+                    }
                 }
                 safeMode.apply(record.getSafeMode());
             }
@@ -171,7 +179,7 @@ public record MetadataState(
                     case NAMESPACE, BALANCER -> true;
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
-                            case ABSENT, CORRELATED, FAILED, RETURNED, COPY_TARGETS, REPLICA_BOUNDS, CHANGE_NOT_SET ->
+                            case ABSENT, CORRELATED, FAILED, RETURNED, COPY_TARGETS, HOLDER_DIGESTS, REPLICA_BOUNDS, CHANGE_NOT_SET ->
                                 true;
                             default -> false;
                         };

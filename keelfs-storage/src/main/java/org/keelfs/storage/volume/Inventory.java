@@ -106,16 +106,18 @@ final class Inventory {
     }
 
     synchronized void putReplica(Replica replica) throws ReplicaException {
-        VolumeEntry volume = volumes.get(replica.volumeIndex());
-        if (!volume.state.isServing()) {
-            throw new ReplicaException(
-                    Reason.VOLUME_UNAVAILABLE, "The volume of block " + replica.blockId() + " is out of service");
-        }
+        VolumeEntry volume = getServingVolume(replica);
         Replica listed = findReplica(replica.blockId());
         if (listed != null && listed.volumeIndex() != replica.volumeIndex()) {
             throw new ReplicaException(Reason.EXISTS, "A volume has returned with " + listed);
         }
         publishChange(replica, volume.table.putReplica(replica), replica);
+    }
+
+    /** Lists {@code replica} in place of {@code listed}, which is on another volume. Listeners never see the block without one. */
+    synchronized void replaceReplica(Replica listed, Replica replica) throws ReplicaException {
+        publishChange(replica, getServingVolume(replica).table.putReplica(replica), replica);
+        removeReplica(listed);
     }
 
     synchronized void removeReplica(Replica replica) {
@@ -196,6 +198,15 @@ final class Inventory {
                 throw new ReplicaException(Reason.NOT_READY, "This node is still scanning its volumes");
             }
         }
+    }
+
+    private VolumeEntry getServingVolume(Replica replica) throws ReplicaException {
+        VolumeEntry volume = volumes.get(replica.volumeIndex());
+        if (!volume.state.isServing()) {
+            throw new ReplicaException(
+                    Reason.VOLUME_UNAVAILABLE, "The volume of block " + replica.blockId() + " is out of service");
+        }
+        return volume;
     }
 
     private VolumeStatus getStatus(int volumeIndex) {

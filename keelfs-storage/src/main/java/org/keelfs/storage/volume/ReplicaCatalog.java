@@ -1,5 +1,7 @@
 package org.keelfs.storage.volume;
 
+import org.keelfs.storage.volume.VolumeScanner.LoadedReplica;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -127,23 +129,53 @@ final class ReplicaCatalog {
 
     /**
      * Puts a scanned volume into service, unless it was retired meanwhile. Of a block that another volume lists too, the
-     * worse replica becomes a duplicate. It takes the locks of such blocks itself.
+     * worse replica becomes a duplicate. A finalized one can be current, so it stays listed until the better one is (P3). It takes the locks of such blocks itself.
      */
     void installScan(VolumeScanner scan, long volumeId) throws IOException {
-        for (LongList conflicts = tryInstallScan(scan, volumeId);
+ List<LoadedReplica> replacements = new ArrayList<>();
+ for (LongList conflicts = tryInstallScan(scan, volumeId);
                 !conflicts.isEmpty();
                 conflicts = tryInstallScan(scan, volumeId)) {
             for (long blockId : conflicts) {
                 try (var _ = lockBlock(blockId)) {
                     Replica listed = findReplica(blockId);
-                    if (listed != null && scan.resolveDuplicate(listed)) {
+                    if (listed == null || !scan.resolveDuplicate(listed)) {
+                        continue;
+                    }
+                    if (listed.state() == ReplicaState.FINALIZED) {
+                        replacements.add(scan.removeReplica(blockId));
+                    } else {
                         addDuplicate(getVolume(listed), getName(listed));
                         unlistReplica(listed);
                     }
                 }
             }
         }
+        for (LoadedReplica replacement : replacements) {
+            try (var _ = lockBlock(replacement.replica().blockId())) {
+                if (scan.getVolume().isServing()) {
+                    installReplacement(scan.getVolume(), replacement);
+                }
+            }
+        }
         lateReadErrors.applyErrors(this, scan.getVolume());
+    }
+
+    /** Lists a replica of a returned volume, unless the block has got a better one meanwhile. */
+    private void installReplacement(Volume volume, LoadedReplica loaded) throws ReplicaException {
+        Replica replica = loaded.replica();
+        OpenReplica open = loaded.openReplica();
+        Replica listed = findReplica(replica.blockId());
+        if (listed != null && (listed.volumeIndex() == volume.getIndex() || !VolumeScanner.isPreferred(replica, listed))) {
+            addDuplicate(volume, open == null ? ReplicaName.of(replica) : open.getName());
+            return;
+        }
+        if (listed != null) {
+            addDuplicate(volumes.get(listed.volumeIndex()), getName(listed));
+            inventory.replaceReplica(listed, replica);
+            unlistReplica(listed);
+        }
+        listReplica(replica, open);
     }
 
     /** Keeps a failed read of {@code replica} for its volume's return, if the volume has timed out meanwhile. */

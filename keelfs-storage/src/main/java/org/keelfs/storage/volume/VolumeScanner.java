@@ -105,6 +105,11 @@ final class VolumeScanner {
         return preferred;
     }
 
+    /** Removes the block's replica from this scan, without making it a duplicate. */
+    LoadedReplica removeReplica(long blockId) {
+        return new LoadedReplica(requireNonNull(table.removeReplica(blockId)), openReplicas.remove(blockId));
+    }
+
     /** Reads a replica file's state, recovering the tail of an open one. */
     static LoadedReplica loadReplica(Volume volume, ReplicaName name) throws IOException {
         if (name.kind() == Kind.FINALIZED || name.kind() == Kind.CORRUPT) {
@@ -223,7 +228,7 @@ final class VolumeScanner {
         duplicateNames.add(open == null ? ReplicaName.of(replica) : open.getName());
     }
 
-    private static boolean isPreferred(Replica candidate, Replica existing) {
+    static boolean isPreferred(Replica candidate, Replica existing) {
         LOG.warn("Found two replicas of one block, and lists only the better: {} and {}", candidate, existing);
         return PREFERENCE.compare(candidate, existing) > 0;
     }

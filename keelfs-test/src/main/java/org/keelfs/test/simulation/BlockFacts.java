@@ -58,18 +58,6 @@ final class BlockFacts {
     /** Whether the block, while closed, was ever short of replicas or racks. */
     boolean neededRepair;
 
-    /** Whether the block can have had a current replica that no record explains, which the replica bound may lack. */
-    boolean hadUnjournaledReplica;
-
-    /** The number of nodes with a current replica at the last check. */
-    int holderCount;
-
-    /** Whether the block lacks a replica or a rack now. */
-    boolean shortOfTarget;
-
-    /** The epoch in which the block last regained its target, if it has since it was closed. */
-    long repairedEpoch = Long.MAX_VALUE;
-
     private final Map<String, Long> finalLengthsByWriter = new HashMap<>();
     private String writer = "";
 

@@ -61,31 +61,23 @@ final class DiskChecker {
 
         boolean copyOrdered;
 
-        /** Whether a record has named the node as the target of a copy or a recovery, and its replica is not current yet. */
-        boolean replicaDue;
-
-        /** Whether the node may have a replica that no record explains: from its trash, an old disk, or an order from before its loss. */
-        boolean outsideBound;
-
         /** Whether a truncation was journaled without this node, whose result the server therefore never had. */
         boolean leftOutOfTruncation;
     }
 
     private final SimulatedCluster cluster;
     private final ReferenceState reference;
-    private final LongSupplier committedEpoch;
+    private final RepairChecker repairs;
     private final Map<Key, Holding> holdings = new LinkedHashMap<>();
     private final Set<Key> changedKeys = new LinkedHashSet<>();
     private final Set<Key> syncedKeys = new HashSet<>();
     private final int[] powerLossCounts;
 
-    /** Examined after the step, because a task cannot read the state of another event loop. */
-    private final List<BlockFacts> blocksWithNewPrefixHolder = new ArrayList<>();
-
-    DiskChecker(SimulatedCluster cluster, ReferenceState reference, LongSupplier committedEpoch) {
-        this.committedEpoch = committedEpoch;
+    DiskChecker(SimulatedCluster cluster, ReferenceState reference) {
+        
         this.cluster = cluster;
         this.reference = reference;
+ repairs = new RepairChecker(cluster, reference, this);
         powerLossCounts = new int[cluster.storageMachines.size()];
         for (SimulatedNode node : cluster.storageMachines) {
             node.getDisk().setChangeListener(path -> {
@@ -97,7 +89,11 @@ final class DiskChecker {
         }
     }
 
-    /** Records that {@code node} is acknowledging a sync of its replica in this step. */
+    RepairChecker getRepairChecker() {
+ return repairs;
+ }
+
+ /** Records that {@code node} is acknowledging a sync of its replica in this step. */
     void noteSync(SimulatedNode node, long blockId) {
         changedKeys.add(new Key(node, blockId));
         syncedKeys.add(new Key(node, blockId));
@@ -114,12 +110,12 @@ final class DiskChecker {
 
     /** Records that an injected fault is taking the node's replica out of its trash. */
     void noteTrashRestore(SimulatedNode node, long blockId) {
-        getHolding(new Key(node, blockId)).outsideBound = true;
+        repairs.noteInjectedReplica(node, blockId);
     }
 
     /** Records that an injected fault has given the node an old disk, with replicas that it has deleted since. */
     void noteOldDisk(SimulatedNode node) {
-        holdings.forEach((key, holding) -> holding.outsideBound |= key.node() == node);
+        holdings.keySet().stream().filter(key -> key.node() == node).forEach(key -> repairs.noteInjectedReplica(node, key.blockId()));
         rescanDisk(node);
     }
 
@@ -144,13 +140,8 @@ final class DiskChecker {
                         reference.getVersion(facts.blockId) + " with replication " + replication + " is on " + holders);
             }
         }
-        for (BlockFacts facts : reference.getLiveBlocks()) {
-            int bound = reference.state.blocks().getReplicaBound(facts.blockId);
-            if (hasBounds() && bound != findCurrentHolders(facts).size()) {
-                deviations.add(reference.getVersion(facts.blockId) + " has the replica bound " + bound);
-            }
-        }
-        holdings.forEach((key, holding) -> {
+        deviations.addAll(repairs.findDeviations());
+holdings.forEach((key, holding) -> {
             boolean current = reference.state.blocks().exists(key.blockId())
                     && findCurrentHolders(reference.getFacts(key.blockId())).contains(key.node());
             if (!current || holding.replicas.size() > 1) {
@@ -172,6 +163,11 @@ final class DiskChecker {
                 facts,
                 replica -> replica.hasVersion(version, facts.sealed)
                         && replica.getIntactLength(facts.getContent()) >= version.length());
+    }
+
+    boolean hasEverHeld(SimulatedNode node, long blockId) {
+        Holding holding = holdings.get(new Key(node, blockId));
+        return holding != null && !holding.longestLengthsByStamp.isEmpty();
     }
 
     boolean hasEverFinalized(SimulatedNode node, long blockId) {
@@ -211,23 +207,13 @@ final class DiskChecker {
                     "I8: a copy of %s to %s was ordered, but the block never lacked a replica",
                     version,
                     node);
-            check(
-                    order.getEpoch() <= facts.repairedEpoch
-                            || facts.damaged
-                            || !order.getCopy().getTargetVolumeId().isEmpty(),
-                    "P3: epoch %d ordered a copy of %s to %s, which epoch %d had repaired",
-                    order.getEpoch(),
-                    version,
-                    node,
-                    facts.repairedEpoch);
-        }
+            }
     }
 
     /** Runs before a committed record is applied, which can release the inode of a file that only a snapshot retains. */
     void observeRecovery(FinishRecoveryEdit recovery) {
         for (int nodeIndex : recovery.getMembersList()) {
-            noteDueReplica(
-                    nodeIndex, reference.state.namespace().getFileBlocks().getLastBlock(recovery.getInode()));
+            repairs.noteMember(nodeIndex, reference.state.namespace().getFileBlocks().getLastBlock(recovery.getInode()));
         }
     }
 
@@ -238,15 +224,7 @@ final class DiskChecker {
             reference.getFacts(reference.state.namespace().getFileBlocks().getLastBlock(inode)).neededRepair = true;
         }
         for (CopyTargets.Target target : record.getRoster().getCopyTargets().getOrderedList()) {
-            noteDueReplica(target.getNodeIndex(), target.getBlockId());
-        }
-        for (int volumeIndex : record.getRoster().getLost().getVolumeIndexesList()) {
-            noteUnfinishedOrders(reference.state.roster().getNodeIndexOfVolume(volumeIndex));
-        }
-        if (record.hasNamespace()) {
-            reference.getLiveBlocks().stream()
-                    .filter(facts -> facts.sealed && findCurrentHolders(facts).size() > facts.holderCount)
-                    .forEach(blocksWithNewPrefixHolder::add);
+            repairs.noteMember(target.getNodeIndex(), target.getBlockId());
         }
         TruncateEdit truncation = record.getNamespace().getTruncate();
         if (truncation.getReservedBlockId() != 0) {
@@ -271,38 +249,8 @@ final class DiskChecker {
         reference.getLiveBlocks().forEach(this::updateRepairNeed);
     }
 
-    /**
-     * Runs when a server applies the loss of a volume. If that server lacks the report of another replica of a block on
-     * the volume, it cannot know that the lost one was excess, and may replace it.
-     */
-    void observeLoss(MetadataState serverState, RosterVolume volume) {
-        Roster roster = serverState.roster();
-        SimulatedNode lostNode =
-                cluster.simulation.getNode(roster.getNode(volume.nodeIndex()).name());
-        for (BlockFacts facts : reference.getLiveBlocks()) {
-            if (getReplicas(lostNode, facts.blockId).stream()
-                    .anyMatch(replica ->
-                            cluster.getVolumeId(lostNode, replica.file()).equals(volume.id()))) {
-                List<String> reportedNames = IntStream.of(
-                                serverState.locations().getCurrentNodes(facts.blockId))
-                        .mapToObj(index -> roster.getNode(index).name())
-                        .toList();
-                if (findNodes(facts, _ -> true).stream()
-                        .anyMatch(holder -> holder != lostNode && !reportedNames.contains(holder.getName()))) {
-                    facts.neededRepair = true;
-                    facts.repairedEpoch = Long.MAX_VALUE;
-                }
-            }
-        }
-    }
-
     void checkStep() {
-        for (BlockFacts facts : blocksWithNewPrefixHolder) {
-            facts.hadUnjournaledReplica |=
-                    reference.state.blocks().exists(facts.blockId) && hasUnknownPrefixHolder(facts);
-        }
-        blocksWithNewPrefixHolder.clear();
-        for (int index = 0; index < powerLossCounts.length; index++) {
+for (int index = 0; index < powerLossCounts.length; index++) {
             SimulatedNode node = cluster.storageMachines.get(index);
             if (powerLossCounts[index] != node.getPowerLossCount()) {
                 powerLossCounts[index] = node.getPowerLossCount();
@@ -426,89 +374,12 @@ final class DiskChecker {
 
     /** A replica counts until it is ordered deleted or the log declares its node lost, however long the node has been silent (I8). */
     private void updateRepairNeed(BlockFacts facts) {
-        if (reference.state.blocks().isOpen(facts.blockId)) {
-            facts.repairedEpoch = Long.MAX_VALUE;
-            facts.shortOfTarget = false;
-            return;
+        repairs.checkDigest(facts);
+        if (!reference.state.blocks().isOpen(facts.blockId)) {
+            facts.neededRepair |= isShortOfTarget(
+                    facts,
+                    findCurrentHolders(facts).stream().filter(holder -> isCounted(holder, facts)).toList());
         }
-        List<SimulatedNode> holders = findCurrentHolders(facts);
-        checkReplicaBound(facts, holders);
-        boolean isShort = isShortOfTarget(
-                facts,
-                holders.stream().filter(holder -> isCounted(holder, facts)).toList());
-        if (isShort != facts.shortOfTarget) {
-            facts.repairedEpoch = isShort ? Long.MAX_VALUE : committedEpoch.getAsLong();
-        }
-        facts.shortOfTarget = isShort;
-        facts.neededRepair |= isShort;
-    }
-
-    /**
-     * Returns whether a seal has made a replica current that its node's report does not show: an open one, whose length is not reported,
-     * or one whose incremental report is still on its way to the active server.
-     */
-    private boolean hasUnknownPrefixHolder(BlockFacts facts) {
-        MetadataServer server = cluster.findServer(cluster.guessActiveServer());
-        if (server == null || !server.getInstance().isActive()) {
-            return true;
-        }
-        ServerInstance instance = server.getInstance();
-        IntList reportedNodes = IntList.of(instance.getState().locations().getCurrentNodes(facts.blockId));
-        for (SimulatedNode holder : findCurrentHolders(facts)) {
-            int nodeIndex = requireNonNull(reference.state.roster().findNode(holder.getName()))
-                    .index();
-            boolean isAwaited = instance.getStandingServices().getAccounting().isPossibleHolder(nodeIndex);
-            boolean isOpen = getReplicas(holder, facts.blockId).stream().noneMatch(DiskChecker::isFinalizationComplete);
-            if (!reportedNodes.contains(nodeIndex) && (isOpen || !isAwaited)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private void noteDueReplica(int nodeIndex, long blockId) {
-        Holding holding = getHolding(nodeIndex, blockId);
-        holding.replicaDue = true;
-        holding.outsideBound = reference.state.roster().isLost(nodeIndex);
-    }
-
-    /** An order can still finish on a node that is declared lost, also after that node has reported again. */
-    private void noteUnfinishedOrders(int nodeIndex) {
-        for (BlockFacts facts : reference.getLiveBlocks()) {
-            Holding holding = getHolding(nodeIndex, facts.blockId);
-            holding.outsideBound |= holding.replicaDue;
-        }
-    }
-
-    /** The committed bound covers every current replica on a volume that is neither lost nor failed. */
-    private void checkReplicaBound(BlockFacts facts, List<SimulatedNode> holders) {
-        int bound = reference.state.blocks().getReplicaBound(facts.blockId);
-        // A loss turns an unknown bound into a presumed one.
-        facts.hadUnjournaledReplica |= bound == BlockTable.UNKNOWN_BOUND;
-        facts.holderCount = holders.size();
-        for (SimulatedNode holder : holders) {
-            Holding holding = getHolding(new Key(holder, facts.blockId));
-            holding.replicaDue = false;
-            facts.hadUnjournaledReplica |= holding.outsideBound;
-        }
-        if (hasBounds()
-                && holders.size() > bound
-                && !facts.hadUnjournaledReplica
-                && !blocksWithNewPrefixHolder.contains(facts)) {
-            List<SimulatedNode> boundedHolders = holders.stream()
-                    .filter(holder -> !isOnVolume(holder, facts, RosterVolume::isOutsideBounds))
-                    .toList();
-            check(
-                    boundedHolders.size() <= bound,
-                    "P3: %s has the replica bound %d, but is on %s",
-                    reference.getVersion(facts.blockId),
-                    bound,
-                    boundedHolders);
-        }
-    }
-
-    private boolean hasBounds() {
-        return reference.state.features().getVersion().isAtLeast(FeatureVersion.REPLICA_BOUNDS);
     }
 
     private boolean isOnVolume(SimulatedNode holder, BlockFacts facts, Predicate<RosterVolume> condition) {
@@ -543,13 +414,6 @@ final class DiskChecker {
         return cluster.storageMachines.stream()
                 .filter(node -> getReplicas(node, facts.blockId).stream().anyMatch(condition))
                 .toList();
-    }
-
-    private Holding getHolding(int nodeIndex, long blockId) {
-        return getHolding(new Key(
-                cluster.simulation.getNode(
-                        reference.state.roster().getNode(nodeIndex).name()),
-                blockId));
     }
 
     private Holding getHolding(Key key) {

@@ -210,8 +210,7 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "Repair ignores the roster",
                     "metadata.replication.BlockAssessment",
-                    "shortfall <= 0 || counts.possibleHolderCount() == 0",
-                    "true"),
+                    "if (possibleHolders.isEmpty()) {", "if (true) {"),
             new PlantedBug(
                     "Recovery takes an unreachable member for empty",
                     "metadata.recovery.OpenBlockLength",

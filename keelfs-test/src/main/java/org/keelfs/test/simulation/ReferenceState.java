@@ -100,21 +100,9 @@ final class ReferenceState {
         }
         checkStream(record);
         endWriter(edit);
-        if (edit.hasSetReplication()) {
-            noteRaisedTarget(
-                    edit.getSetReplication().getInode(),
-                    edit.getSetReplication().getReplication());
-        }
-        for (int source : edit.getConcat().getSourcesList()) {
-            noteRaisedTarget(
-                    source,
-                    state.namespace()
-                            .getInodes()
-                            .getReplication(edit.getConcat().getInode()));
-        }
-        List<BlockVersion> blocksBeforeCut =
+List<BlockVersion> blocksBeforeCut =
                 edit.hasTruncate() ? getBlocks(edit.getTruncate().getInode()) : null;
-        state.apply(record);
+state.apply(record);
         recordCount++;
         if (blocksBeforeCut != null) {
             checkCut(edit.getTruncate(), blocksBeforeCut);
@@ -197,16 +185,6 @@ final class ReferenceState {
         }
     }
 
-    /** A server that sees a target rise may copy without waiting for unreported excess replicas. */
-    private void noteRaisedTarget(int inode, int replication) {
-        if (replication > state.namespace().getInodes().getReplication(inode)) {
-            getBlocks(inode).forEach(block -> {
-                BlockFacts facts = getFacts(block.blockId());
-                facts.neededRepair = true;
-                facts.repairedEpoch = Long.MAX_VALUE;
-            });
-        }
-    }
 
     private void closeOpenBlock(int inode, long length) {
         long blockId = state.namespace().getFileBlocks().getLastBlock(inode);

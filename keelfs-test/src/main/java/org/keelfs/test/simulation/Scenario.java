@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import static java.util.Objects.requireNonNull;
+import org.keelfs.metadata.proto.CopyTargets;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.lang.foreign.MemorySegment;
@@ -98,7 +100,7 @@ public final class Scenario implements SeededScenario {
         cluster = SimulatedCluster.createRandom(simulation, syncOnFlush, spareCount);
         reference = new ReferenceState(cluster, Workload.PATHS);
         log = new CommittedLog(cluster, this::applyRecord);
-        disks = new DiskChecker(cluster, reference, log::getEpoch);
+        disks = new DiskChecker(cluster, reference);
         journalFences = new JournalFenceChecker(log);
         refusals = new ReadRefusalChecker(cluster, reference, disks, log::getEpoch);
         recoveries = new BlockRecoveryChecker(cluster, reference, disks);
@@ -351,12 +353,19 @@ public final class Scenario implements SeededScenario {
             MetadataServer server = cluster.findServer(machine);
             MetadataState state = server == null ? null : server.getInstance().getState();
             if (state != null && observedStates.put(machine, state) != state) {
-                reports.observeNewState(machine, state);
+                ServerInstance instance = requireNonNull(server).getInstance();
+ reports.observeNewState(machine, state);
                 state.roster().addListener(new RosterListener() {
                     @Override
                     public void onVolumeLost(RosterVolume volume) {
-                        disks.observeLoss(state, volume);
                         reports.observeLoss(machine, volume);
+                    }
+
+                    @Override
+                    public void onCopyTargetsChanged(CopyTargets targets) {
+                        if (instance.isActive()) {
+                            disks.getRepairChecker().observeDecision(machine, state, targets);
+                        }
                     }
                 });
             }
@@ -399,6 +408,7 @@ public final class Scenario implements SeededScenario {
         } else if (message instanceof Order order) {
             LOG.debug("From {}: {}", source, order);
             disks.observeOrder(target, order);
+ disks.getRepairChecker().observeOrder(source, target, order);
             recoveries.observeOrder(target, order);
             orderFences.observeOrder(source, target, order);
             countMessage("order " + order.getKindCase(), target);

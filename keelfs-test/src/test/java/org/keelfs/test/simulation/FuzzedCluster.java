@@ -49,7 +49,7 @@ public final class FuzzedCluster {
 
     public FuzzedCluster() {
         ReferenceState reference = new ReferenceState(cluster, Workload.PATHS);
-        DiskChecker disks = new DiskChecker(cluster, reference, () -> Long.MAX_VALUE);
+        DiskChecker disks = new DiskChecker(cluster, reference);
         Workload workload = new Workload(
                 cluster,
                 reference,

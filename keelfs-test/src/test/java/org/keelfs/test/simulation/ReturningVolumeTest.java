@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.block.ReplicaLocations;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,7 +15,7 @@ import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
 
-/** A volume that the replica bounds exclude reports again. */
+/** A volume that the holder digests exclude reports again. */
 class ReturningVolumeTest {
     private final ScriptedCluster cluster = new ScriptedCluster(1, 6, Map.of());
     private final SimulatedNode node = cluster.getStorageNode(0);
@@ -59,6 +61,27 @@ class ReturningVolumeTest {
         cluster.killAndDeclareLost(cluster.getStorageNode(2));
         cluster.runSeconds(10);
         cluster.assertOrderCounts(1, 0);
+    }
+
+    /** The repair copy on the node's other volume has only the prefix, so the node prefers the returning file. */
+    @Test
+    void copiesNothingWhenALongerFileOfATruncatedBlockReturns() throws IOException {
+        ScriptedCluster smallCluster = new ScriptedCluster(1, 3, Map.of());
+        SimulatedNode holder = smallCluster.getStorageNode(0);
+        long blockId = smallCluster.writeFile("/file", 3);
+        smallCluster.call(new ClientRequest.Truncate("/file", 1000, "other"));
+        Path file = smallCluster.getReplicaFile(holder, blockId);
+        SimulatedCluster.VOLUMES.stream().filter(file::startsWith).forEach(holder.getDisk()::failOperations);
+        smallCluster.runSeconds(30);
+        smallCluster.assertOrderCounts(1, 0);
+
+        holder.getDisk().clearFaults();
+        ReplicaLocations locations = smallCluster.nodes.findServer(smallCluster.awaitActiveServer()).getInstance().getState().locations();
+        smallCluster.simulation.addInvariant(() -> assertThat(locations.getCurrentNodes(blockId)).hasSize(3));
+ smallCluster.runSeconds(120);
+
+assertThat(smallCluster.getReplicaFile(holder, blockId)).isEqualTo(file);
+        smallCluster.assertOrderCounts(1, 0);
     }
 
     private void failVolumesInSafeMode(long blockId) {

@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.admin.AdminOperation;
+import com.google.protobuf.Empty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -28,12 +30,12 @@ import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
 
 /** Beside unreported nodes, repair makes exactly the copies that the disks lack (P3, P5). */
-class ReplicaBoundTest {
+class HolderDigestTest {
     private static final int NODE_COUNT = 9;
     private static final String GO_CLIENT = "go-hdfs-1";
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("bound.seeds", 12));
+        return LongStream.range(0, Long.getLong("digest.seeds", 12));
     }
 
     /** After a random history, every server restarts without two nodes. Then another node is lost or drained. */
@@ -74,7 +76,7 @@ class ReplicaBoundTest {
         if (drains) {
             cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, leavingNode);
         } else {
-            // The copies are due only after another restart, which has only the journaled bounds.
+            // The copies are due only after another restart, which has only the journaled digests.
             cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
             cluster.killAndDeclareLost(leavingNode);
             cluster.runSeconds(1);
@@ -88,7 +90,7 @@ class ReplicaBoundTest {
     }
 
     @Test
-    void successorRepairsALossWhoseBoundsWereNotJournaled() throws IOException {
+    void successorRepairsALossWhoseDigestsWereNotJournaled() throws IOException {
         ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
         long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
         cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
@@ -185,7 +187,7 @@ class ReplicaBoundTest {
         assertThat(copiedBlockIds).doesNotContainAnyElementsOf(blockIds);
     }
 
-    /** The active server never had the node's report, so neither the loss nor the return changes the bound. */
+    /** The active server never had the node's report, and the successor never gets that of its return. */
     @Test
     void successorCopiesNothingForANodeThatReturnedOnlyToItsPredecessor() throws IOException {
         ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
@@ -197,15 +199,16 @@ class ReplicaBoundTest {
         restartStandbyWithout(cluster, holder);
         cluster.failOver();
         cluster.runSeconds(5);
-        cluster.killAndDeclareLost(holder);
+ cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+ cluster.killAndDeclareLost(holder);
         cluster.runSeconds(1);
         cluster.simulation.getNetwork().heal();
         cluster.simulation.getNetwork().partition(List.of(holder), List.of(successor));
         cluster.nodes.startNode(cluster.getStorageNode(8));
         cluster.nodes.startNode(holder);
-        cluster.runSeconds(5);
-
-        cluster.failOver();
+ cluster.runSeconds(5);
+ cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+ cluster.failOver();
         cluster.runSeconds(10);
 
         cluster.assertOrderCounts(0, 0);
@@ -326,7 +329,7 @@ class ReplicaBoundTest {
         cluster.assertOrderCounts(1, 0);
     }
 
-    /** The truncate puts every node among the block's removed nodes, so the silent holder is unconfirmed for the successor. */
+    
     @Test
     void successorRepairsALossBesideAnUnconfirmedHolder() throws IOException {
         ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
@@ -345,6 +348,41 @@ class ReplicaBoundTest {
         cluster.nodes.startNode(cluster.getStorageNode(2));
         cluster.runSeconds(10);
         cluster.assertOrderCounts(1, 0);
+    }
+
+    /** The backup's digest names a node that has lost its replica since, and not the target of the repair. */
+    @Test
+    void copiesNothingForAnUnreportedCopyThatARestoreHasForgotten() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        SimulatedBackup backup = SimulatedBackup.createBackup(cluster.nodes);
+        cluster.writeFile("/later", 2, 1, 2);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(5);
+        SimulatedNode target = cluster.orders.getFirst().node();
+        target.crash();
+
+        backup.restoreJournal(cluster.nodes);
+        cluster.getStorageNode(0).crash();
+        target.crash();
+        cluster.runSeconds(5);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(30);
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        restartServers(cluster);
+        cluster.runSeconds(10);
+        assertThat(cluster.getStatus().getSafeMode()).isFalse();
+        assertThat(cluster.getOrders(Order.KindCase.COPY)).hasSize(1);
+
+        // A node that has reported since the restore holds only the blocks whose digests name it.
+        cluster.nodes.startNode(target);
+        cluster.runSeconds(10);
+        cluster.getStorageNode(8).crash();
+        restartServers(cluster);
+        cluster.killAndDeclareLost(target);
+        cluster.runSeconds(10);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
     }
 
     private static SimulatedNode getStandby(ScriptedCluster cluster) {

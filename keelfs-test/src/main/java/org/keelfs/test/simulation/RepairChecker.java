@@ -1,0 +1,220 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Violations.check;
+
+import com.google.common.collect.Sets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.block.HolderDigest;
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.proto.CopyTargets;
+import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.server.MetadataState;
+import org.keelfs.sim.SimulatedNode;
+
+/**
+ * Compares repair with the disks in both directions. No block that has its target is copied (P3), and each committed holder digest names
+ * every holder (P3) and no node that was never asked to store the block (P5).
+ *
+ * <p>An injected fault can put a replica on a disk without any message to a server. Such a replica exists for these checks from the
+ * first digest that adds its node.
+ */
+final class RepairChecker {
+    private record Key(SimulatedNode node, long blockId) {}
+
+    private record Decision(SimulatedNode server, Key target) {}
+
+    private final SimulatedCluster cluster;
+    private final ReferenceState reference;
+    private final DiskChecker disks;
+
+    /** The nodes that a committed record has made a pipeline member or a copy target. */
+    private final Set<Key> writtenKeys = new HashSet<>();
+
+    private final Set<Key> injectedKeys = new HashSet<>();
+    private final Map<Long, Set<SimulatedNode>> lastNamedNodesByBlockId = new HashMap<>();
+ private final Set<Long> blockIdsWithoutDigest = new HashSet<>();
+
+    /** A deposed server can decide on outdated state, so a decision fails the run only once its order is delivered. */
+    private final Map<Decision, List<SimulatedNode>> holdersByNeedlessCopy = new HashMap<>();
+
+    private final Map<Integer, Set<SimulatedNode>> nodeSetsByDigest = new HashMap<>();
+    private int enumeratedNodeCount = -1;
+
+    RepairChecker(SimulatedCluster cluster, ReferenceState reference, DiskChecker disks) {
+        this.cluster = cluster;
+        this.reference = reference;
+        this.disks = disks;
+    }
+
+    /** Records that a fault is giving the node a replica that it had deleted: from its trash, or on an old disk. */
+    void noteInjectedReplica(SimulatedNode node, long blockId) {
+        injectedKeys.add(new Key(node, blockId));
+    }
+
+    void noteMember(int nodeIndex, long blockId) {
+        writtenKeys.add(new Key(getMachine(reference.state.roster().getNode(nodeIndex)), blockId));
+    }
+
+    /** Runs in the task in which the active {@code server} decides on {@code targets}. */
+    void observeDecision(SimulatedNode server, MetadataState state, CopyTargets targets) {
+        for (CopyTargets.Target target : targets.getOrderedList()) {
+            long blockId = target.getBlockId();
+            Decision decision = new Decision(
+                    server, new Key(getMachine(state.roster().getNode(target.getNodeIndex())), blockId));
+            List<SimulatedNode> holders = cluster.storageMachines.stream()
+                    .filter(node -> isCounted(state, node, blockId))
+                    .toList();
+            int replication = state.blocks().getReplication(blockId);
+            long rackCount = holders.stream().map(cluster::getRack).distinct().count();
+            if (holders.size() >= replication && rackCount >= Math.min(replication, SimulatedCluster.RACK_COUNT)) {
+                holdersByNeedlessCopy.put(decision, holders);
+            } else {
+                holdersByNeedlessCopy.remove(decision);
+            }
+        }
+    }
+
+    void observeOrder(SimulatedNode server, SimulatedNode node, Order order) {
+        long blockId = order.getCopy().getReplica().getBlockId();
+        List<SimulatedNode> holders = holdersByNeedlessCopy.remove(new Decision(server, new Key(node, blockId)));
+        boolean isBalancerMove = !order.getCopy().getTargetVolumeId().isEmpty();
+        check(
+                holders == null || isBalancerMove,
+                "P3: %s ordered a copy of block %d to %s, although it had its target on %s",
+                server,
+                blockId,
+                node,
+                holders);
+    }
+
+    /** Runs after each committed record, and each change of a disk. */
+    void checkDigest(BlockFacts facts) {
+        long blockId = facts.blockId;
+        if (reference.state.blocks().isOpen(blockId)) {
+            for (int nodeIndex : reference.state.blocks().getMembers(blockId)) {
+                noteMember(nodeIndex, blockId);
+            }
+        }
+        if (!hasDigests()) {
+            blockIdsWithoutDigest.add(blockId);
+        }
+        if (reference.state.blocks().isOpen(blockId) || !hasDigests()) {
+            return;
+        }
+        Set<SimulatedNode> namedNodes = findNamedNodes(blockId);
+        if (namedNodes == null) {
+            // Only a seal of an appended block makes replicas current of which no record tells.
+            check(
+                    blockIdsWithoutDigest.contains(blockId) || facts.contentVersions.size() > 1,
+                    "P5: block %d has no holder digest, so it waits for any node",
+                    blockId);
+            return;
+        }
+        Sets.difference(namedNodes, lastNamedNodesByBlockId.getOrDefault(blockId, namedNodes))
+                .forEach(node -> injectedKeys.remove(new Key(node, blockId)));
+        lastNamedNodesByBlockId.put(blockId, namedNodes);
+        for (SimulatedNode node : namedNodes) {
+            check(
+                    writtenKeys.contains(new Key(node, blockId)) || disks.hasEverHeld(node, blockId),
+                    "P5: the digest of block %d names %s, which cannot hold it",
+                    blockId,
+                    node);
+        }
+        for (SimulatedNode holder : disks.findCurrentHolders(facts)) {
+            check(
+                    namedNodes.contains(holder)
+                            || injectedKeys.contains(new Key(holder, blockId))
+                            || !hasCountedReplica(reference.state.roster(), holder, blockId, _ -> true),
+                    "P3: %s is on %s, but its digest names %s",
+                    reference.getVersion(blockId),
+                    holder,
+                    namedNodes);
+        }
+    }
+
+    /** Describes each block whose digest does not name exactly its holders. */
+    List<String> findDeviations() {
+        List<String> deviations = new ArrayList<>();
+        for (BlockFacts facts : reference.getLiveBlocks()) {
+            Set<SimulatedNode> namedNodes = findNamedNodes(facts.blockId);
+            if (hasDigests() && !Set.copyOf(disks.findCurrentHolders(facts)).equals(namedNodes)) {
+                deviations.add(reference.getVersion(facts.blockId) + " has a digest that names " + namedNodes);
+            }
+        }
+        return deviations;
+    }
+
+    /** Returns whether the node's disk has an intact, finalized replica that counts toward the target in the server's {@code state}. */
+    private boolean isCounted(MetadataState state, SimulatedNode node, long blockId) {
+        RosterNode rosterNode = state.roster().findNode(node.getName());
+        if (rosterNode == null
+                || rosterNode.serviceState() == ServiceState.DRAINING
+                || rosterNode.serviceState() == ServiceState.DECOMMISSIONED
+                || injectedKeys.contains(new Key(node, blockId))) {
+            return false;
+        }
+        BlockFacts facts = reference.getFacts(blockId);
+        // The node's last report is true for the server, also if the file has passed a second verification since.
+        boolean isReportedCorrupt = facts.nodesWithReadError.contains(node)
+                && state.locations().getReplicas(blockId).stream()
+                        .anyMatch(classified ->
+                                classified.nodeIndex() == rosterNode.index() && classified.verdict() == Verdict.CORRUPT);
+        BlockVersion version =
+                new BlockVersion(blockId, state.blocks().getStamp(blockId), state.blocks().getLength(blockId));
+        return !isReportedCorrupt
+                && hasCountedReplica(
+                        state.roster(),
+                        node,
+                        blockId,
+                        replica -> replica.finalizedVersion() != null
+                                && replica.hasVersion(version, state.blocks().isSealed(blockId))
+                                && replica.getIntactLength(facts.getContent()) >= version.length());
+    }
+
+    /** Returns whether a replica that meets {@code condition} is on a volume that is neither lost nor failed. */
+    private boolean hasCountedReplica(Roster roster, SimulatedNode node, long blockId, Predicate<DiskReplica> condition) {
+        RosterNode rosterNode = roster.findNode(node.getName());
+        return rosterNode != null
+                && disks.getReplicas(node, blockId).stream().filter(condition).anyMatch(replica -> {
+                    RosterVolume volume = roster.findVolume(rosterNode, cluster.getVolumeId(node, replica.file()));
+                    return volume != null && !volume.isLost() && !volume.failed();
+                });
+    }
+
+    /** Looks the digest up among those of all sets of nodes, without the server's decoder. */
+    private @Nullable Set<SimulatedNode> findNamedNodes(long blockId) {
+        List<RosterNode> nodes = reference.state.roster().getNodes();
+        if (enumeratedNodeCount != nodes.size()) {
+            enumeratedNodeCount = nodes.size();
+            for (Set<RosterNode> subset : Sets.powerSet(new LinkedHashSet<>(nodes))) {
+                nodeSetsByDigest.put(
+                        HolderDigest.computeDigest(IntArrayList.toList(subset.stream().mapToInt(RosterNode::index))),
+                        new LinkedHashSet<>(subset.stream().map(this::getMachine).toList()));
+            }
+        }
+        return nodeSetsByDigest.get(reference.state.blocks().getHolderDigest(blockId));
+    }
+
+    private boolean hasDigests() {
+        return reference.state.features().getVersion().isAtLeast(FeatureVersion.HOLDER_DIGESTS);
+    }
+
+    private SimulatedNode getMachine(RosterNode node) {
+        return cluster.simulation.getNode(node.name());
+    }
+}

@@ -1,0 +1,77 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
+
+/** At feature version 4 no block has a holder digest, and the replica bounds must stay true for the previous release. */
+class UnfinalizedRepairTest {
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "4"));
+
+    @Test
+    void waitsForEveryUnreportedNodeUntilTheUpgradeIsFinalized() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        restartServersWithoutNode(5);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(0, 0);
+
+        cluster.nodes.startNode(cluster.getStorageNode(5));
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(1, 0);
+        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        cluster.runSeconds(2);
+        restartServersWithoutNode(4);
+        cluster.killAndDeclareLost(cluster.getStorageNode(2));
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(2, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void appliesRecordsToTheBoundAsThePreviousReleaseDoes() throws IOException {
+        long blockId = cluster.writeFile("/file", 2);
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.runSeconds(5);
+        cluster.call(new ClientRequest.Truncate("/file", 1000, "other"));
+
+        assertThat(getReplicaBound(blockId)).isEqualTo(3);
+    }
+
+    /** The record has only the fields of the previous release. */
+    @Test
+    void raisesTheBoundForAReturningNodeAndReplaysThatRecord() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.nodes.startNode(cluster.getStorageNode(0));
+        cluster.runSeconds(5);
+
+        cluster.restartServers();
+
+        assertThat(getReplicaBound(blockId)).isEqualTo(BlockTable.ALL_NODES_BOUND);
+    }
+
+    private int getReplicaBound(long blockId) {
+        return cluster.nodes.findServer(cluster.awaitActiveServer()).getInstance().getState().blocks().getReplicaBound(blockId);
+    }
+
+    private void restartServersWithoutNode(int nodeIndex) {
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(nodeIndex));
+        cluster.getStorageNode(nodeIndex).crash();
+        cluster.restartServers();
+        cluster.runSeconds(5);
+    }
+}
