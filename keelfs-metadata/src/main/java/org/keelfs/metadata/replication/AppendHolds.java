@@ -10,7 +10,7 @@ import java.util.List;
  * Lets the repair of a frequently appended block finish (P5). An append cancels its block's copies, and not every client adds a
  * pipeline member. So once that has happened, the next append waits for the next copy. Called on the apply thread.
  */
-public final class AppendHolds {
+final class AppendHolds {
     /** Below the 30 s for which a call may wait. */
     private static final long MAX_HOLD_NANOS = Duration.ofSeconds(20).toNanos();
 
@@ -42,7 +42,7 @@ public final class AppendHolds {
     }
 
     /** Returns whether an append to the closed block must wait. If so, a later task runs {@code callback} unless the epoch ends. */
-    public boolean tryHoldAppend(long blockId, Runnable callback) {
+    boolean tryHoldAppend(long blockId, Runnable callback) {
         InterruptedRepair repair = repairsByBlockId.get(blockId);
         if (repair == null || !isRepairRunning(blockId)) {
             return false;

@@ -78,6 +78,7 @@ public final class RepairManager implements AutoCloseable {
     private final ObsoleteReplicaDeleter obsoleteReplicaDeleter;
     private final DrainMonitor drainMonitor;
     private final AppendHolds appendHolds;
+ private final LateReportHolds lateReportHolds;
     private final Balancer balancer;
     private final Events events = new Events();
     private final Cancellable tickTimer;
@@ -117,7 +118,8 @@ public final class RepairManager implements AutoCloseable {
                 new ObsoleteReplicaDeleter(cluster, orders, new SealedPrefixSalvager(cluster, orders)::salvageBlock);
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);
         appendHolds = new AppendHolds(cluster, evidence, queue.getCopies());
-        balancer = new Balancer(cluster, evidence, placement, queue, this::isScanOutdated, balancerState, editLog);
+        lateReportHolds = new LateReportHolds(cluster, evidence, nodeCounter);
+ balancer = new Balancer(cluster, evidence, placement, queue, this::isScanOutdated, balancerState, editLog);
         scanEndNanos = cluster.nowNanos();
         delayFirstScan();
         cluster.blocks().addListener(events);
@@ -146,8 +148,9 @@ public final class RepairManager implements AutoCloseable {
         return barrier.getAnsweredNodes().get(nodeIndex);
     }
 
-    public AppendHolds getAppendHolds() {
-        return appendHolds;
+    /** Returns whether an append to the closed block must wait. If so, a later task runs {@code callback} unless the epoch ends. */
+    public boolean tryHoldAppend(long blockId, Runnable callback) {
+        return appendHolds.tryHoldAppend(blockId, callback) || lateReportHolds.tryHoldAppend(blockId, callback);
     }
 
     public Balancer getBalancer() {
@@ -263,6 +266,7 @@ public final class RepairManager implements AutoCloseable {
         countReturningVolumes();
         queue.getDigests().resumeWork();
         appendHolds.releaseAppends();
+ lateReportHolds.releaseAppends();
         if (cluster.safeMode().isOn()) {
             scanNeeded = true;
             delayFirstScan();
@@ -368,7 +372,7 @@ countPhase = CountPhase.SCANNING;
         @Override
         public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
             drainMonitor.recordPipeline(memberNodeIndexes);
-            onReplicaChanged(blockId);
+ enqueueUnlessAwaited(blockId);
         }
 
         @Override
@@ -403,9 +407,14 @@ countPhase = CountPhase.SCANNING;
             queue.getHolderTracker().removeDenials(blockId);
         }
 
-        /** A block that awaits incremental reports is enqueued by the last of them, or by the auditor. */
         @Override
         public void onReplicaChanged(long blockId) {
+            enqueueUnlessAwaited(blockId);
+            lateReportHolds.releaseAppends(blockId);
+        }
+
+        /** A block that awaits incremental reports is enqueued by the last of them, or by the auditor. */
+        private void enqueueUnlessAwaited(long blockId) {
             refreshNeeded |= hasReturned(blockId);
             if (evidence.getAwaitedNodes(blockId).length == 0) {
                 queue.enqueueBlock(blockId);

@@ -88,7 +88,7 @@ final class BlockServices implements AutoCloseable {
                         state.locations(),
                         placement,
                         recovery,
-                        repair.getAppendHolds()::tryHoldAppend));
+                        repair::tryHoldAppend));
     }
 
     /** The warm-up uses it too, because compiled code depends on the class of each lambda that it has called. */
