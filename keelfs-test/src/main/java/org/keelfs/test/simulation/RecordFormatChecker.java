@@ -26,8 +26,6 @@ final class RecordFormatChecker {
                 || edit.getFinishRecovery().getLossAccepted()
                 || edit.getMarkDirectory().getHashesValues()
                 || edit.getUpdateWatches().getWatchesList().stream().anyMatch(watch -> watch.getIdleMillis() != 0)
-                || edit.getSetSchedule().getRulesList().stream().anyMatch(rule -> rule.getDoneRangesCount() > 0)
- || record.getRoster().hasHolderDigests()
- || record.getRoster().getCopyTargets().getOrderedList().stream().anyMatch(target -> target.getHolderDigest() != 0);
+                || edit.getSetSchedule().getRulesList().stream().anyMatch(rule -> rule.getDoneRangesCount() > 0);
     }
 }

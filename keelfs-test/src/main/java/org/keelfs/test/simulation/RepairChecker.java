@@ -31,7 +31,7 @@ import org.keelfs.sim.SimulatedNode;
  * every holder (P3) and no node that was never asked to store the block (P5).
  *
  * <p>An injected fault can put a replica on a disk without any message to a server. Such a replica exists for these checks from the
- * first digest that adds its node.
+ * first digest that adds its node. So does the second file of a block, which its node lists only after a restart.
  */
 final class RepairChecker {
     private record Key(SimulatedNode node, long blockId) {}
@@ -46,6 +46,7 @@ final class RepairChecker {
     private final Set<Key> writtenKeys = new HashSet<>();
 
     private final Set<Key> injectedKeys = new HashSet<>();
+ private final Set<Key> unlistedKeys = new HashSet<>();
     private final Map<Long, Set<SimulatedNode>> lastNamedNodesByBlockId = new HashMap<>();
  private final Set<Long> blockIdsWithoutDigest = new HashSet<>();
 
@@ -110,7 +111,8 @@ final class RepairChecker {
                 noteMember(nodeIndex, blockId);
             }
         }
-        if (!hasDigests()) {
+        cluster.storageMachines.forEach(node -> noteUnlistedFile(node, blockId));
+ if (!hasDigests()) {
             blockIdsWithoutDigest.add(blockId);
         }
         if (reference.state.blocks().isOpen(blockId) || !hasDigests()) {
@@ -126,7 +128,10 @@ final class RepairChecker {
             return;
         }
         Sets.difference(namedNodes, lastNamedNodesByBlockId.getOrDefault(blockId, namedNodes))
-                .forEach(node -> injectedKeys.remove(new Key(node, blockId)));
+                .forEach(node -> {
+ injectedKeys.remove(new Key(node, blockId));
+ unlistedKeys.remove(new Key(node, blockId));
+});
         lastNamedNodesByBlockId.put(blockId, namedNodes);
         for (SimulatedNode node : namedNodes) {
             check(
@@ -138,7 +143,7 @@ final class RepairChecker {
         for (SimulatedNode holder : disks.findCurrentHolders(facts)) {
             check(
                     namedNodes.contains(holder)
-                            || injectedKeys.contains(new Key(holder, blockId))
+                            || isHidden(holder, blockId)
                             || !hasCountedReplica(reference.state.roster(), holder, blockId, _ -> true),
                     "P3: %s is on %s, but its digest names %s",
                     reference.getVersion(blockId),
@@ -159,13 +164,26 @@ final class RepairChecker {
         return deviations;
     }
 
+    private boolean isHidden(SimulatedNode node, long blockId) {
+        noteUnlistedFile(node, blockId);
+        return injectedKeys.contains(new Key(node, blockId)) || unlistedKeys.contains(new Key(node, blockId));
+    }
+
+    /** The volume of the listed file has left service before the node could move the other file to the trash. */
+    private void noteUnlistedFile(SimulatedNode node, long blockId) {
+        SimulatedCluster.StorageProcess process = disks.getReplicas(node, blockId).size() > 1 ? cluster.findStorageProcess(node) : null;
+        if (process != null && process.store().findReplica(blockId) == null && process.store().getDuplicatedBlockIds().contains(blockId)) {
+            unlistedKeys.add(new Key(node, blockId));
+        }
+    }
+
     /** Returns whether the node's disk has an intact, finalized replica that counts toward the target in the server's {@code state}. */
     private boolean isCounted(MetadataState state, SimulatedNode node, long blockId) {
         RosterNode rosterNode = state.roster().findNode(node.getName());
         if (rosterNode == null
                 || rosterNode.serviceState() == ServiceState.DRAINING
                 || rosterNode.serviceState() == ServiceState.DECOMMISSIONED
-                || injectedKeys.contains(new Key(node, blockId))) {
+                || isHidden(node, blockId)) {
             return false;
         }
         BlockFacts facts = reference.getFacts(blockId);
