@@ -38,7 +38,7 @@ final class BlockWriter {
     void writeBlocks(BlockTable table, BlockCatalog catalog, int[] inodesByFile, SplittableRandom random) {
         BlockImporter importer = new BlockImporter(table);
         IntList holders = new IntArrayList();
- long stamp = reusedSlotCount;
+        long stamp = reusedSlotCount;
         for (int file = 0; file < inodesByFile.length; file++) {
             int replication = dataset.getReplication(file);
             int blockCount = dataset.getBlockCount(file);
@@ -54,7 +54,8 @@ final class BlockWriter {
                 importer.addBlock(
                         blockId,
                         stamp,
-                        dataset.getBlockLength(file, position), holders,
+                        dataset.getBlockLength(file, position),
+                        holders,
                         inodesByFile[file],
                         position + 1 < blockCount ? getSlot(block + 1) : 0);
                 catalog.setBlock(block, blockId, stamp);

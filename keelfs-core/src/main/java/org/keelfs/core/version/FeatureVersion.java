@@ -64,7 +64,6 @@ public final class FeatureVersion {
     /** The age of a trash checkpoint makes no event in the change feed. */
     public static final int HIDDEN_TRASH_AGES = V5;
 
-
     /** A block's row has a digest of its holders in place of that bound. */
     public static final int HOLDER_DIGESTS = V5;
 

@@ -1,7 +1,7 @@
 package org.keelfs.metadata.block;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.proto.BlockTableSection;
 

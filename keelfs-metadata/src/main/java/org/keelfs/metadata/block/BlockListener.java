@@ -1,7 +1,5 @@
 package org.keelfs.metadata.block;
 
-import java.util.List;
-
 /** Observes blocks on every server, also during replay. A call must not append an edit record. */
 public interface BlockListener {
     /** Called on the apply thread. The incremental reports of {@code memberNodeIndexes} may still be on their way. */

@@ -36,8 +36,8 @@ public final class HolderDecoder {
     private int missingCount;
     private int matchCount;
 
- /** Whether the match is a pair with a node that is no candidate. Three missing candidates yield one in 200 cases. */
- private boolean isMatchDoubtful;
+    /** Whether the match is a pair with a node that is no candidate. Three missing candidates yield one in 200 cases. */
+    private boolean isMatchDoubtful;
 
     /**
      * Returns the nodes of {@code digest}, which are valid until the next call, or null if no set or several match.
@@ -66,14 +66,15 @@ public final class HolderDecoder {
         int squareSum = HolderDigest.getSquareSum(digest) - HolderDigest.getSquareSum(knownDigest);
         int countDifference = HolderDigest.getCount(digest) - knownNodes.size();
         for (int excludedCount = Math.max(0, -countDifference);
-                excludedCount <= Math.min(MAX_EXCLUDED_COUNT, knownNodes.size()) && (matchCount == 0 || isMatchDoubtful);
+                excludedCount <= Math.min(MAX_EXCLUDED_COUNT, knownNodes.size())
+                        && (matchCount == 0 || isMatchDoubtful);
                 excludedCount++) {
             missingCount = countDifference + excludedCount;
             if (!isSearchable(excludedCount)) {
                 break;
             }
             isMatchDoubtful = false;
- excludeNodes(0, excludedCount, sum, squareSum);
+            excludeNodes(0, excludedCount, sum, squareSum);
         }
         return matchCount == 1 ? holders : null;
     }
@@ -144,13 +145,16 @@ public final class HolderDecoder {
         int element = HolderDigest.getElement(nodeIndex);
         missingNodes.add(nodeIndex);
         findMissingNodes(
-                nodeIndex + 1, Math.floorMod(sum - element, PRIME), Math.floorMod(squareSum - element * element, PRIME));
+                nodeIndex + 1,
+                Math.floorMod(sum - element, PRIME),
+                Math.floorMod(squareSum - element * element, PRIME));
         missingNodes.popInt();
     }
 
     private void recordMatch() {
         matchCount++;
- isMatchDoubtful = missingCount == SOLVED_COUNT && !(candidates.get(missingNodes.getInt(0)) && candidates.get(missingNodes.getInt(1)));
+        isMatchDoubtful = missingCount == SOLVED_COUNT
+                && !(candidates.get(missingNodes.getInt(0)) && candidates.get(missingNodes.getInt(1)));
         holders.clear();
         holders.addAll(missingNodes);
         for (int position = 0; position < knownNodes.size(); position++) {

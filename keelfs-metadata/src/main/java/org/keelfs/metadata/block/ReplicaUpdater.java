@@ -1,7 +1,6 @@
 package org.keelfs.metadata.block;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.report.ReplicaBatch;

@@ -59,7 +59,8 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
         // No query's result depends on the records of repair, which follow each other for minutes.
         if (!record.hasNamespace()
                 && !record.getRoster().hasCopyTargets()
-                && !record.getRoster().hasHolderDigests() && !record.getRoster().hasReplicaBounds()) {
+                && !record.getRoster().hasHolderDigests()
+                && !record.getRoster().hasReplicaBounds()) {
             lastUnversionedId = journal.getAppliedTransactionId() + 1;
         }
         // The record is applied first, so that one that cannot be applied never reaches the other servers.

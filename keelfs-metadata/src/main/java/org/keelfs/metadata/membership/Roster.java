@@ -278,7 +278,13 @@ public final class Roster implements DurableState {
     public void markVolumesRestored() {
         volumes = Arrays.stream(volumes)
                 .map(volume -> new RosterVolume(
-                        volume.index(), volume.id(), volume.nodeIndex(), volume.presence(), volume.absenceStartMillis(), volume.failed(), true))
+                        volume.index(),
+                        volume.id(),
+                        volume.nodeIndex(),
+                        volume.presence(),
+                        volume.absenceStartMillis(),
+                        volume.failed(),
+                        true))
                 .toArray(RosterVolume[]::new);
         listeners.forEach(RosterListener::onVolumesRestored);
         listeners.forEach(RosterListener::onRosterChanged);
@@ -321,7 +327,8 @@ public final class Roster implements DurableState {
                     .setNodeIndex(volume.nodeIndex())
                     .setPresence(volume.presence().ordinal())
                     .setAbsenceStartMillis(volume.absenceStartMillis())
-                    .setFailed(volume.failed()).setRestored(volume.restored()));
+                    .setFailed(volume.failed())
+                    .setRestored(volume.restored()));
         }
         return section.build().toByteString();
     }
@@ -343,7 +350,8 @@ public final class Roster implements DurableState {
                     volume.getNodeIndex(),
                     presences[volume.getPresence()],
                     volume.getAbsenceStartMillis(),
-                    volume.getFailed(), volume.getRestored());
+                    volume.getFailed(),
+                    volume.getRestored());
         }
         RosterNode[] loadedNodes = new RosterNode[section.getNodesCount()];
         for (int index = 0; index < loadedNodes.length; index++) {
@@ -381,7 +389,8 @@ public final class Roster implements DurableState {
         int volumeIndex = volumes.length;
         RosterVolume[] newVolumes = Arrays.copyOf(volumes, volumeIndex + newVolumeIds.size());
         for (String volumeId : newVolumeIds) {
-            newVolumes[volumeIndex] = new RosterVolume(volumeIndex, volumeId, nodeIndex, Presence.PRESENT, 0, false, false);
+            newVolumes[volumeIndex] =
+                    new RosterVolume(volumeIndex, volumeId, nodeIndex, Presence.PRESENT, 0, false, false);
             volumeIndexes.add(volumeIndex++);
         }
         RosterNode node = new RosterNode(
@@ -425,7 +434,8 @@ public final class Roster implements DurableState {
                         volume.nodeIndex(),
                         presence,
                         presence == Presence.ABSENT ? clockMillis : volume.absenceStartMillis(),
-                        volume.failed() && presence != Presence.PRESENT, volume.restored() && presence != Presence.PRESENT))
+                        volume.failed() && presence != Presence.PRESENT,
+                        volume.restored() && presence != Presence.PRESENT))
                 .toList();
         RosterVolume[] newVolumes = volumes.clone();
         changedVolumes.forEach(volume -> newVolumes[volume.index()] = volume);
@@ -438,7 +448,13 @@ public final class Roster implements DurableState {
         for (int index : volumeSet.getVolumeIndexesList()) {
             RosterVolume volume = volumes[index];
             newVolumes[index] = new RosterVolume(
-                    index, volume.id(), volume.nodeIndex(), volume.presence(), volume.absenceStartMillis(), true, volume.restored());
+                    index,
+                    volume.id(),
+                    volume.nodeIndex(),
+                    volume.presence(),
+                    volume.absenceStartMillis(),
+                    true,
+                    volume.restored());
         }
         volumes = newVolumes;
     }

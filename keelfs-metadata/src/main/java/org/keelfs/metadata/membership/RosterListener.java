@@ -13,8 +13,8 @@ public interface RosterListener {
 
     default void onVolumeLost(RosterVolume volume) {}
 
- /** Every volume is now {@link RosterVolume#restored}. */
- default void onVolumesRestored() {}
+    /** Every volume is now {@link RosterVolume#restored}. */
+    default void onVolumesRestored() {}
 
     /** The roster itself is unchanged, so {@link #onRosterChanged} does not follow. */
     default void onCopyTargetsChanged(CopyTargets targets) {}

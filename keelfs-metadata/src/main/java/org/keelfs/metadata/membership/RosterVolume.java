@@ -9,7 +9,13 @@ package org.keelfs.metadata.membership;
  * @param restored whether a restore is journaled, and no return since, so that the volume can hold any block; false before feature version 5
  */
 public record RosterVolume(
-        int index, String id, int nodeIndex, Presence presence, long absenceStartMillis, boolean failed, boolean restored) {
+        int index,
+        String id,
+        int nodeIndex,
+        Presence presence,
+        long absenceStartMillis,
+        boolean failed,
+        boolean restored) {
     /** Checkpoints store the ordinal. */
     public enum Presence {
         PRESENT,

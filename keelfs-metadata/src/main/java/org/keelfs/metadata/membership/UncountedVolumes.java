@@ -17,12 +17,11 @@ public final class UncountedVolumes {
 
     private int rosterVolumeCount;
 
-    /** Adds the lost and failed volumes that have reported, because the digests of an earlier epoch may not have committed. */
-    public synchronized void beginEpoch(Roster roster, VolumeAccounting accounting) {
+    /** Adds every such volume: an earlier epoch's digests may not have committed, and a report can have begun before the volume's record. */
+    public synchronized void beginEpoch(Roster roster) {
         followRoster(roster);
         for (int volumeIndex = 0; volumeIndex < roster.getVolumeCount(); volumeIndex++) {
-            if (roster.getVolume(volumeIndex).isOutsideBounds()
-                    && accounting.getReportState(volumeIndex) != VolumeAccounting.ReportState.UNREPORTED) {
+            if (roster.getVolume(volumeIndex).isOutsideBounds()) {
                 addVolume(volumeIndex);
             }
         }

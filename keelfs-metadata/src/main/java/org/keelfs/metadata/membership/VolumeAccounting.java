@@ -1,12 +1,12 @@
 package org.keelfs.metadata.membership;
 
-import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.RunningOrders;
@@ -123,7 +123,8 @@ public final class VolumeAccounting {
     public List<Integer> findUnjournaledFailures() {
         return purgedVolumes.stream()
                 .filter(volumeIndex -> !reportedVolumes.get(volumeIndex)
-                        && !roster.getVolume(volumeIndex).failed() && !roster.getVolume(volumeIndex).isLost())
+                        && !roster.getVolume(volumeIndex).failed()
+                        && !roster.getVolume(volumeIndex).isLost())
                 .boxed()
                 .toList();
     }

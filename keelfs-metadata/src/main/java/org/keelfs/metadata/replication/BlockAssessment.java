@@ -1,9 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.core.report.proto.ReplicaStatus;
-import org.keelfs.metadata.block.Replica;
-import org.keelfs.metadata.block.HolderDigest;
-import org.keelfs.metadata.block.HolderDecoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -11,8 +7,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
+import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.HolderDecoder;
+import org.keelfs.metadata.block.HolderDigest;
+import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -40,7 +40,6 @@ final class BlockAssessment {
     private int target;
     private int absentCount;
     private boolean hasReplicaOnLostVolume;
-    
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
         this(cluster, evidence, new BitSet(0));
@@ -51,7 +50,6 @@ final class BlockAssessment {
         this.presumedAbsentVolumes = presumedAbsentVolumes;
         this.cluster = cluster;
         this.evidence = evidence;
-        
     }
 
     /** Assesses a block, and returns false if it is open or does not exist. */
@@ -248,7 +246,9 @@ final class BlockAssessment {
     /** Returns the copies that the gate allows, before running copies and awaited incremental reports are subtracted. */
     int getDeficit(NodeCounts counts) {
         int shortfall = getShortfall();
-        return shortfall <= 0 ? 0 : shortfall - findUnreportedNodes(counts, shortfall).size();
+        return shortfall <= 0
+                ? 0
+                : shortfall - findUnreportedNodes(counts, shortfall).size();
     }
 
     /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
@@ -320,7 +320,8 @@ final class BlockAssessment {
             }
         }
         return findOutdatedReplicas().stream()
-                .anyMatch(classified -> uncountedVolumes.get(classified.replica().volumeIndex()));
+                .anyMatch(
+                        classified -> uncountedVolumes.get(classified.replica().volumeIndex()));
     }
 
     /** Sets {@code holderNodes}. A corrupt replica can be reinstated, and a seal can make an open one current. */

@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
-import org.keelfs.core.version.FeatureVersion;
-import org.keelfs.metadata.block.BlockTable;
 
 /** Assesses blocks one at a time, and adds each to a {@link ReplicationScan}. Used by one thread. */
 public final class BlockCounter {
@@ -13,7 +11,7 @@ public final class BlockCounter {
     private final RepairEvidence evidence;
     private final NodeCounts counts;
     private final BitSet presumedAbsentVolumes;
-    
+
     private final BlockAssessment assessment;
     private final ReplicationScan scan;
 
@@ -23,9 +21,8 @@ public final class BlockCounter {
             RepairEvidence evidence,
             NodeCounts counts,
             BitSet presumedAbsentVolumes,
-            
             int maxListedCount) {
-        
+
         this.cluster = cluster;
         this.evidence = evidence;
         this.counts = counts;

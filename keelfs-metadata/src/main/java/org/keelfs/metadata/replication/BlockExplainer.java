@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.membership.RosterNode;
 
 /** Puts the repair gate's and the delete protocol's view of one block into words. Called on the apply thread. */
@@ -68,7 +67,7 @@ final class BlockExplainer {
             return summary + "Waiting for the report of " + formatNodes(awaitedNodes) + ".";
         }
         if (counts.unaccountedNodeCount() > 0 && block.getReplicaCount() == 0) {
-IntList unaccountedNodes = IntArrayList.toList(
+            IntList unaccountedNodes = IntArrayList.toList(
                     cluster.accounting().getUnaccountedNodes().stream().mapToInt(RosterNode::index));
             return summary + "Waiting for " + formatNodes(unaccountedNodes) + ", which may hold the others.";
         }
@@ -76,7 +75,8 @@ IntList unaccountedNodes = IntArrayList.toList(
             return summary + "Every node is accounted for, so the block is lost unless a lost node returns.";
         }
         if (block.getDeficit(counts) == 0) {
-            return summary + "Waiting for the report of " + formatNodes(block.findUnreportedNodes(counts, Integer.MAX_VALUE))
+            return summary + "Waiting for the report of "
+                    + formatNodes(block.findUnreportedNodes(counts, Integer.MAX_VALUE))
                     + ", which may hold the others.";
         }
         return summary + "The deficit is " + block.getDeficit(counts) + ". " + explainWaitReason();

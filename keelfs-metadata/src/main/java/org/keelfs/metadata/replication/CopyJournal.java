@@ -1,25 +1,25 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.proto.VolumeSet;
-import org.keelfs.metadata.membership.VolumeAccounting;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.RosterEdit;
+import org.keelfs.metadata.proto.VolumeSet;
 
 /** Journals the targets of copies in batches, ahead of their orders, for a successor. Called on the apply thread. */
 final class CopyJournal {
     private static final int MAX_FAILURES_PER_RECORD = 1000;
 
     private final EditLog editLog;
- private final VolumeAccounting accounting;
+    private final VolumeAccounting accounting;
     private final CopyTargets.Builder targets = CopyTargets.newBuilder();
     private final List<Runnable> orderSenders = new ArrayList<>();
 
     CopyJournal(EditLog editLog, VolumeAccounting accounting) {
- this.accounting = accounting;
+        this.accounting = accounting;
         this.editLog = editLog;
     }
 

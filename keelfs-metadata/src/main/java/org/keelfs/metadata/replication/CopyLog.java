@@ -5,7 +5,6 @@ import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.List;
-import org.keelfs.metadata.block.BlockTable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,17 +23,17 @@ final class CopyLog {
         STALE_OR_CORRUPT_REPLICA,
 
         /** A lost or deleted replica, a short pipeline, or a raised replication. */
-MISSING_REPLICA
+        MISSING_REPLICA
     }
 
     private final ClusterView cluster;
-    
+
     private final Multiset<Cause> causesOfPeriod = EnumMultiset.create(Cause.class);
     private long periodStartNanos;
 
     CopyLog(ClusterView cluster) {
         this.cluster = cluster;
-        
+
         periodStartNanos = cluster.nowNanos();
     }
 
@@ -47,7 +46,7 @@ MISSING_REPLICA
         Cause cause = findCause(block);
         int earlierCount = causesOfPeriod.add(cause, 1);
         if (earlierCount < MAX_LINES_PER_PERIOD) {
-            
+
             LOG.info(
                     "Copying block {} because of {}: target {}, counted on {}, draining on {}, expected on {}, "
                             + "{} possible holders",
@@ -71,7 +70,7 @@ MISSING_REPLICA
         } else if (!block.findOutdatedReplicas().isEmpty()) {
             return Cause.STALE_OR_CORRUPT_REPLICA;
         }
-        return  Cause.MISSING_REPLICA;
+        return Cause.MISSING_REPLICA;
     }
 
     private List<String> listNames(IntList nodeIndexes) {

@@ -65,7 +65,6 @@ final class CopyScheduler {
         /** Empty unless the copy is part of a {@link ReplicaMove}. */
         final String targetVolumeId;
 
-        
         boolean cancelled;
         boolean failed;
 
@@ -86,7 +85,7 @@ final class CopyScheduler {
     private final BlockPlacement placement;
     private final OrderSender orders;
     private final HolderTracker holderTracker;
- private final CopyJournal journal;
+    private final CopyJournal journal;
     private final LongConsumer completionListener;
     private final RandomGenerator random;
     private final BlockAssessment assessment;
@@ -101,7 +100,9 @@ final class CopyScheduler {
     /** {@code completionListener} gets the block of each copy that has ended. */
     CopyScheduler(
             ClusterView cluster,
-            RepairEvidence evidence, HolderTracker holderTracker, BlockPlacement placement,
+            RepairEvidence evidence,
+            HolderTracker holderTracker,
+            BlockPlacement placement,
             OrderSender orders,
             EditLog editLog,
             Configuration configuration,
@@ -111,7 +112,7 @@ final class CopyScheduler {
         this.placement = placement;
         this.orders = orders;
         this.holderTracker = holderTracker;
- journal = new CopyJournal(editLog, cluster.accounting());
+        journal = new CopyJournal(editLog, cluster.accounting());
         failures = new CopyFailures(
                 cluster.runtime().getClock(),
                 nodeIndex -> cluster.roster().getNode(nodeIndex).rackIndex());
@@ -133,13 +134,13 @@ final class CopyScheduler {
     }
 
     CopyJournal getJournal() {
- return journal;
- }
+        return journal;
+    }
 
-/** Records, also for the other servers, that the node has no current replica, or is ordered to delete it. */
+    /** Records, also for the other servers, that the node has no current replica, or is ordered to delete it. */
     void recordDenial(long blockId, int nodeIndex) {
         evidence.removeAwaitedNode(blockId, nodeIndex);
- holderTracker.recordDenial(blockId, nodeIndex);
+        holderTracker.recordDenial(blockId, nodeIndex);
         journal.addFailure(blockId, nodeIndex);
     }
 
@@ -167,7 +168,7 @@ final class CopyScheduler {
     }
 
     /** Returns those of {@link #getTargetNodes} that may get a current replica. */
- IntList getPossibleTargetNodes(long blockId) {
+    IntList getPossibleTargetNodes(long blockId) {
         IntList targetNodes = new IntArrayList(0);
         for (Copy copy : copiesByBlockId.getOrDefault(blockId, List.of())) {
             if (!copy.failed && cluster.isCurrentOrTruncated(copy.version)) {
@@ -254,20 +255,22 @@ final class CopyScheduler {
 
     private void orderCopy(Copy copy) {
         long blockId = copy.version.getBlockId();
-        int holderDigest = holderTracker.computeDigestForCopy(blockId, getPossibleTargetNodes(blockId), copy.targetNode);
-        copiesByBlockId.computeIfAbsent(blockId, _ -> new ArrayList<>(1))
-                .add(copy);
+        int holderDigest =
+                holderTracker.computeDigestForCopy(blockId, getPossibleTargetNodes(blockId), copy.targetNode);
+        copiesByBlockId.computeIfAbsent(blockId, _ -> new ArrayList<>(1)).add(copy);
         outgoing.addCopy(copy.sourceNode, copy.version.getLength());
         incoming.addCopy(copy.targetNode, copy.version.getLength());
         copyCount += copy.isMove() ? 0 : 1;
-        journal.addOrder(blockId, copy.targetNode, holderDigest, () -> 
-            
-            orders.sendCopyOrder(
-                    copy.targetNode,
-                    copy.targetVolumeId,
-                    copy.sourceNode,
-                    copy.version,
-                    result -> handleResult(copy, result)));
+        journal.addOrder(
+                blockId,
+                copy.targetNode,
+                holderDigest,
+                () -> orders.sendCopyOrder(
+                        copy.targetNode,
+                        copy.targetVolumeId,
+                        copy.sourceNode,
+                        copy.version,
+                        result -> handleResult(copy, result)));
     }
 
     /**
@@ -379,7 +382,7 @@ final class CopyScheduler {
             copy.failed = true;
             if (cluster.isCurrentOrTruncated(copy.version)) {
                 holderTracker.recordDenial(copy.version.getBlockId(), copy.targetNode);
- journal.addFailure(copy.version.getBlockId(), copy.targetNode);
+                journal.addFailure(copy.version.getBlockId(), copy.targetNode);
             }
         }
         if (outcome == Outcome.OUTCOME_DONE) {

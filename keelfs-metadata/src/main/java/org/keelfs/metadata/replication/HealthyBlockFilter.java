@@ -1,10 +1,9 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.block.HolderDigest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.HolderDigest;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.proto.ServiceState;
@@ -24,7 +23,7 @@ final class HealthyBlockFilter {
     /** One bit that stands for the volume's rack, or none unless the volume is present and in service. */
     private final long[] rackBitsByVolume;
 
- private final long[] digestTermsByVolume;
+    private final long[] digestTermsByVolume;
 
     HealthyBlockFilter(ClusterView cluster, BitSet presumedAbsentVolumes) {
         blocks = cluster.blocks();
@@ -33,17 +32,18 @@ final class HealthyBlockFilter {
         BitSet uncountedVolumes = cluster.accounting().getUncountedVolumes().getVolumes();
         rackBitsByVolume = new long[cluster.roster().getVolumeCount()];
         digestTermsByVolume = new long[rackBitsByVolume.length];
- for (RosterNode node : cluster.roster().getNodes()) {
+        for (RosterNode node : cluster.roster().getNodes()) {
             cluster.roster()
                     .streamVolumes(node)
                     .filter(volume -> node.serviceState() == ServiceState.IN_SERVICE
-                            && node.index() < HolderDigest.MAX_NODE_COUNT && volume.index() < rackBitsByVolume.length
+                            && node.index() < HolderDigest.MAX_NODE_COUNT
+                            && volume.index() < rackBitsByVolume.length
                             && !uncountedVolumes.get(volume.index())
                             && BlockAssessment.isPresent(volume, presumedAbsentVolumes))
                     .forEach(volume -> {
-rackBitsByVolume[volume.index()] = 1L << (node.rackIndex() % Long.SIZE);
- digestTermsByVolume[volume.index()] = HolderDigest.getTerm(node.index());
-});
+                        rackBitsByVolume[volume.index()] = 1L << (node.rackIndex() % Long.SIZE);
+                        digestTermsByVolume[volume.index()] = HolderDigest.getTerm(node.index());
+                    });
         }
     }
 
@@ -75,11 +75,11 @@ rackBitsByVolume[volume.index()] = 1L << (node.rackIndex() % Long.SIZE);
     private int computeMismatch(long blockId) {
         locations.collectCurrentVolumes(blockId, volumeIndexes);
         long rackBits = 0;
- long termSum = 0;
+        long termSum = 0;
         for (int position = 0; position < volumeIndexes.size(); position++) {
             int volumeIndex = volumeIndexes.getInt(position);
             rackBits |= volumeIndex < rackBitsByVolume.length ? rackBitsByVolume[volumeIndex] : 0;
- termSum += volumeIndex < digestTermsByVolume.length ? digestTermsByVolume[volumeIndex] : 0;
+            termSum += volumeIndex < digestTermsByVolume.length ? digestTermsByVolume[volumeIndex] : 0;
         }
         int target = blocks.getReplication(blockId);
         return (Long.bitCount(rackBits) ^ target)

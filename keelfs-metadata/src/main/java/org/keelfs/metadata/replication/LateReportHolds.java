@@ -70,7 +70,10 @@ final class LateReportHolds {
         }
         NodeCounts counts = nodeCounter.countNodes();
         return awaitedNodes.intStream().anyMatch(cluster.liveness()::isResponsive)
-                || assessment.findUnreportedNodes(counts, Integer.MAX_VALUE).intStream().anyMatch(nodeIndex -> isReporting(counts, nodeIndex));
+                || assessment
+                        .findUnreportedNodes(counts, Integer.MAX_VALUE)
+                        .intStream()
+                        .anyMatch(nodeIndex -> isReporting(counts, nodeIndex));
     }
 
     private boolean isReporting(NodeCounts counts, int nodeIndex) {

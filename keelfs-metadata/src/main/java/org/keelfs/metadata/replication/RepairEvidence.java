@@ -1,6 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.proto.HolderDigests;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -8,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
@@ -16,16 +14,13 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.BlockTable;
-import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.membership.RosterListener;
-import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.proto.CopyTargets;
-import org.keelfs.metadata.proto.ReplicaBounds;
+import org.keelfs.metadata.proto.HolderDigests;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -57,13 +52,13 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final SlotSet slotsOpenedAfterStart;
 
     private final PendingDeletions pendingDeletions;
-    
+
     /** The closed blocks whose journaled holder digest may differ from the computed one. */
     private final SlotSet outdatedSlots;
 
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
     private final Map<Long, ReopenedBlock> reopenedBlocksById = new HashMap<>();
-    
+
     /** The nodes whose replica an append without a new stamp has outdated before its report. A seal can make it current again. */
     private final BlockNodeQueue shorterReplicas;
 
@@ -74,7 +69,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final BlockNodeQueue replayedMembers;
 
     private @Nullable Cancellable sweepTimer;
- private boolean active;
+    private boolean active;
 
     /** Starts listening. Call it before any other report listener of this package is added. */
     public RepairEvidence(ClusterView cluster, TableMemory memory) {
@@ -88,14 +83,15 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
         shorterReplicas = new BlockNodeQueue(memory, "shorter-replicas");
- blocks.addListener(this);
+        blocks.addListener(this);
         cluster.roster().addListener(this);
         cluster.locations().addBlockReportListener(this);
     }
 
     @Override
     public void onBlockReopening(long blockId) {
-        reopenedBlocksById.put(blockId, new ReopenedBlock(cluster.getVersion(blockId), new IntArrayList(getAwaitedNodes(blockId))));
+        reopenedBlocksById.put(
+                blockId, new ReopenedBlock(cluster.getVersion(blockId), new IntArrayList(getAwaitedNodes(blockId))));
     }
 
     @Override
@@ -135,11 +131,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         shorterReplicas.removeBlock(blockId);
     }
 
-@Override
+    @Override
     public void onBlockDeleted(long blockId) {
         reopenedBlocksById.remove(blockId);
- shorterReplicas.removeBlock(blockId);
- saveForUndo(blockId);
+        shorterReplicas.removeBlock(blockId);
+        saveForUndo(blockId);
         forgetBlock(blockId);
     }
 
@@ -175,9 +171,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     @Override
     public void onReplicaChanged(long blockId) {
         int[] _ = getAwaitedNodes(blockId);
- if (shorterReplicas.size() > 0) {
- shorterReplicas.removeIf(blockId, nodeIndex -> hasReportedFinalizedReplica(blockId, nodeIndex));
- }
+        if (shorterReplicas.size() > 0) {
+            shorterReplicas.removeIf(blockId, nodeIndex -> hasReportedFinalizedReplica(blockId, nodeIndex));
+        }
     }
 
     @Override
@@ -359,7 +355,8 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     private boolean hasReportedFinalizedReplica(long blockId, int nodeIndex) {
         return cluster.locations().getReplicas(blockId).stream()
-                .anyMatch(classified -> classified.nodeIndex() == nodeIndex && classified.replica().isFinalized());
+                .anyMatch(classified -> classified.nodeIndex() == nodeIndex
+                        && classified.replica().isFinalized());
     }
 
     private boolean hasReportedVolume(int nodeIndex) {
@@ -395,7 +392,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         if (blocks.getUndoLog().isRecording()) {
             int[] awaited = awaitedNodes.getNodes(blockId);
             int[] replayed = replayedMembers.getNodes(blockId);
-            
+
             blocks.getUndoLog().addAction(() -> {
                 forgetBlock(blockId);
                 Arrays.stream(awaited).forEach(nodeIndex -> addNode(awaitedNodes, blockId, nodeIndex));
@@ -406,7 +403,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     private void forgetBlock(long blockId) {
         removeAwaitedNodes(blockId);
- slotsOpenedAfterStart.remove(BlockId.getSlot(blockId));
+        slotsOpenedAfterStart.remove(BlockId.getSlot(blockId));
         slotsWithLostReplica.remove(BlockId.getSlot(blockId));
     }
 }

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.core.BlockId;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.BlockId;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.runtime.Cancellable;
@@ -78,7 +78,7 @@ public final class RepairManager implements AutoCloseable {
     private final ObsoleteReplicaDeleter obsoleteReplicaDeleter;
     private final DrainMonitor drainMonitor;
     private final AppendHolds appendHolds;
- private final LateReportHolds lateReportHolds;
+    private final LateReportHolds lateReportHolds;
     private final Balancer balancer;
     private final Events events = new Events();
     private final Cancellable tickTimer;
@@ -119,7 +119,7 @@ public final class RepairManager implements AutoCloseable {
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);
         appendHolds = new AppendHolds(cluster, evidence, queue.getCopies());
         lateReportHolds = new LateReportHolds(cluster, evidence, nodeCounter);
- balancer = new Balancer(cluster, evidence, placement, queue, this::isScanOutdated, balancerState, editLog);
+        balancer = new Balancer(cluster, evidence, placement, queue, this::isScanOutdated, balancerState, editLog);
         scanEndNanos = cluster.nowNanos();
         delayFirstScan();
         cluster.blocks().addListener(events);
@@ -234,8 +234,7 @@ public final class RepairManager implements AutoCloseable {
 
     /** Returns a counter that assesses selected blocks as {@link #scanBlocks} does. */
     public BlockCounter createBlockCounter(BitSet presumedAbsentVolumes, int maxListedCount) {
-        return new BlockCounter(
-                cluster, evidence, nodeCounter.countNodes(), presumedAbsentVolumes, maxListedCount);
+        return new BlockCounter(cluster, evidence, nodeCounter.countNodes(), presumedAbsentVolumes, maxListedCount);
     }
 
     /** Returns why the block is or is not being copied or deleted, in sentences for an operator. Accepts any id. */
@@ -262,11 +261,11 @@ public final class RepairManager implements AutoCloseable {
         scanNeeded |=
                 featureVersionNumber != cluster.blocks().getFeatureVersion().getNumber();
         featureVersionNumber = cluster.blocks().getFeatureVersion().getNumber();
-        
+
         countReturningVolumes();
         queue.getDigests().resumeWork();
         appendHolds.releaseAppends();
- lateReportHolds.releaseAppends();
+        lateReportHolds.releaseAppends();
         if (cluster.safeMode().isOn()) {
             scanNeeded = true;
             delayFirstScan();
@@ -296,8 +295,9 @@ public final class RepairManager implements AutoCloseable {
             volumes.finishCount();
             countPhase = CountPhase.IDLE;
         }
-        if (countPhase == CountPhase.IDLE && !volumes.beginCount(cluster.accounting()).isEmpty()) {
-countPhase = CountPhase.SCANNING;
+        if (countPhase == CountPhase.IDLE
+                && !volumes.beginCount(cluster.accounting()).isEmpty()) {
+            countPhase = CountPhase.SCANNING;
             scanner.scanBlocks(nodeCounter.countNodes(), new BitSet(0), 0, null, _ -> {
                 queue.getDigests().beginPass();
                 countPhase = CountPhase.JOURNALING;
@@ -372,7 +372,7 @@ countPhase = CountPhase.SCANNING;
         @Override
         public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
             drainMonitor.recordPipeline(memberNodeIndexes);
- enqueueUnlessAwaited(blockId);
+            enqueueUnlessAwaited(blockId);
         }
 
         @Override

@@ -34,7 +34,7 @@ final class RepairQueue implements AutoCloseable {
     private final CopyScheduler copies;
     private final ReplicaTrimmer trimmer;
     private final HolderTracker holderTracker;
- private final HolderDigestWriter digests;
+    private final HolderDigestWriter digests;
     private final CopyLog copyLog;
     private final BlockAssessment assessment;
     private final QueuedSlots queuedSlots;
@@ -59,9 +59,11 @@ final class RepairQueue implements AutoCloseable {
         this.barrier = barrier;
         assessment = new BlockAssessment(cluster, evidence);
         holderTracker = new HolderTracker(cluster, evidence, nodeCounter);
- copies = new CopyScheduler(cluster, evidence, holderTracker, placement, orders, editLog, configuration, this::handleCompletion);
+        copies = new CopyScheduler(
+                cluster, evidence, holderTracker, placement, orders, editLog, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, copies, this::handleCompletion);
-        digests = new HolderDigestWriter(cluster, evidence, nodeCounter, holderTracker, copies, editLog, this::enqueueBlock);
+        digests = new HolderDigestWriter(
+                cluster, evidence, nodeCounter, holderTracker, copies, editLog, this::enqueueBlock);
         copyLog = new CopyLog(cluster);
     }
 
@@ -74,10 +76,11 @@ final class RepairQueue implements AutoCloseable {
     }
 
     HolderTracker getHolderTracker() {
- return holderTracker;
- }
+        return holderTracker;
+    }
 
- HolderDigestWriter getDigests() { return digests;
+    HolderDigestWriter getDigests() {
+        return digests;
     }
 
     ReportBarrier getBarrier() {

@@ -33,7 +33,6 @@ final class ReplicationScanner {
     void scanBlocks(
             NodeCounts counts,
             BitSet presumedAbsentVolumes,
-            
             int maxListedCount,
             @Nullable QueuedSlots queue,
             Consumer<ReplicationScan> callback) {
@@ -47,8 +46,8 @@ final class ReplicationScanner {
         AtomicInteger unfinishedCount = new AtomicInteger(taskCount);
         IntStream.range(0, taskCount)
                 .forEach(taskIndex -> pool.execute(() -> {
-                    BlockCounter counter = new BlockCounter(
-                            cluster, evidence, counts, presumedAbsentVolumes, maxListedCount);
+                    BlockCounter counter =
+                            new BlockCounter(cluster, evidence, counts, presumedAbsentVolumes, maxListedCount);
                     HealthyBlockFilter filter = new HealthyBlockFilter(cluster, presumedAbsentVolumes);
                     int toSlot = Math.min(slotCount, (taskIndex + 1) * slotsPerTask);
                     for (int firstSlot = taskIndex * slotsPerTask; firstSlot < toSlot; firstSlot += Long.SIZE) {

@@ -1,19 +1,16 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.membership.RosterListener;
-import org.keelfs.metadata.membership.Roster;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.report.proto.RunningOrders;
-import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterListener;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.order.OrderSender;
 
@@ -58,12 +55,12 @@ final class ReportBarrier implements AutoCloseable {
         this.orders = orders;
         this.epoch = epoch;
         deadlineNanos = cluster.nowNanos() + TIMEOUT.toNanos();
-        
+
         IntStream.range(0, cluster.roster().getNodeCount()).forEach(unresolvedNodes::add);
-        cluster.accounting().getUncountedVolumes().beginEpoch(cluster.roster(), cluster.accounting());
- evidence.setActive(true);
- cluster.roster().addListener(events);
- cluster.accounting().addListener(events);
+        cluster.accounting().getUncountedVolumes().beginEpoch(cluster.roster());
+        evidence.setActive(true);
+        cluster.roster().addListener(events);
+        cluster.accounting().addListener(events);
     }
 
     /** Takes the new answers, and returns whether that can have changed a block's assessment. */
@@ -117,8 +114,8 @@ final class ReportBarrier implements AutoCloseable {
     @Override
     public void close() {
         cluster.accounting().removeListener(events);
- cluster.roster().removeListener(events);
- evidence.setActive(false);
+        cluster.roster().removeListener(events);
+        evidence.setActive(false);
         cluster.accounting().getUncountedVolumes().endEpoch();
         evidence.getPendingDeletions().clear();
     }

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.report;
 
-import org.keelfs.metadata.block.BlockReportListener;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
@@ -30,6 +29,7 @@ import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.report.proto.SweepResult;
 import org.keelfs.core.report.proto.VolumeDigest;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.slf4j.Logger;
@@ -365,7 +365,8 @@ final class NodeReportStream implements SweepScheduler.Participant {
         }
         context.applyLoop()
                 .execute(() -> context.locations()
-                        .notifyBlockReportListeners(listener -> changes.forEach(change -> notifyChange(listener, change))));
+                        .notifyBlockReportListeners(
+                                listener -> changes.forEach(change -> notifyChange(listener, change))));
         if (appliedSequence - acknowledgedSequence >= ReportProtocols.ACKNOWLEDGEMENT_CHANGE_COUNT) {
             sendAcknowledgement(IntList.of());
         }
@@ -373,7 +374,9 @@ final class NodeReportStream implements SweepScheduler.Participant {
 
     /** Called on the apply thread. */
     private void notifyChange(BlockReportListener listener, ReplicaChange change) {
-        RosterNode node = change.getStatus() == ReplicaStatus.REPLICA_STATUS_REMOVED ? context.roster().findNode(nodeName) : null;
+        RosterNode node = change.getStatus() == ReplicaStatus.REPLICA_STATUS_REMOVED
+                ? context.roster().findNode(nodeName)
+                : null;
         if (node != null) {
             listener.onReplicaRemoved(change.getBlockId(), node.index());
         }

@@ -46,7 +46,8 @@ final class TrashRestorer implements AutoCloseable {
         boolean restoring = restored.isRestoring();
         hasSeenRestore |= restoring;
         // Afterwards, a block without a replica may have one on an unreported node (I8).
-        boolean startsAll = restoring || cluster.accounting().copyPossibleHolders().isEmpty();
+        boolean startsAll =
+                restoring || cluster.accounting().copyPossibleHolders().isEmpty();
         surveys.stream()
                 .filter(survey -> startsAll || (hasSeenRestore && !survey.hasListedTrash()))
                 .forEach(TrashSurvey::startIfDue);

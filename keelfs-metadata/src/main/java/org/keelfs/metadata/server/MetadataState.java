@@ -1,6 +1,5 @@
 package org.keelfs.metadata.server;
 
-import org.keelfs.metadata.proto.HolderDigests;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,6 +18,7 @@ import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.proto.BalancerPolicy;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.EditRecordOrBuilder;
+import org.keelfs.metadata.proto.HolderDigests;
 import org.keelfs.metadata.proto.ReplicaBounds;
 import org.keelfs.metadata.replication.BalancerState;
 import org.keelfs.metadata.safemode.SafeMode;
@@ -179,8 +179,14 @@ public record MetadataState(
                     case NAMESPACE, BALANCER -> true;
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
-                            case ABSENT, CORRELATED, FAILED, RETURNED, COPY_TARGETS, HOLDER_DIGESTS, REPLICA_BOUNDS, CHANGE_NOT_SET ->
-                                true;
+                            case ABSENT,
+                                    CORRELATED,
+                                    FAILED,
+                                    RETURNED,
+                                    COPY_TARGETS,
+                                    HOLDER_DIGESTS,
+                                    REPLICA_BOUNDS,
+                                    CHANGE_NOT_SET -> true;
                             default -> false;
                         };
                     default -> false;

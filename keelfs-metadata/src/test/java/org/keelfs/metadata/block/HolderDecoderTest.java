@@ -78,7 +78,8 @@ class HolderDecoderTest {
         IntList holders = IntArrayList.toList(IntStream.range(0, 20));
 
         assertThat(decodeDigest(holders, holders, new BitSet(), 900)).isEqualTo(Set.copyOf(holders));
-        assertThat(decodeDigest(holders, holders.subList(0, 14), new BitSet(), 900)).isNull();
+        assertThat(decodeDigest(holders, holders.subList(0, 14), new BitSet(), 900))
+                .isNull();
     }
 
     @Test

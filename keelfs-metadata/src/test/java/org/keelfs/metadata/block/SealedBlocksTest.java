@@ -61,7 +61,7 @@ class SealedBlocksTest {
         assertThat(locations.getCurrentNodes(blockId)).containsExactlyInAnyOrder(1, 2);
         assertThat(locations.getCoveredBlockCount()).isEqualTo(1);
         assertThat(locations.findIrregularSlot(0, blocks.getSlotCount())).isEqualTo(-1);
-        
+
         assertThatIllegalStateException().isThrownBy(() -> blocks.reopen(blockId, new int[] {1}));
 
         blocks.delete(blockId);

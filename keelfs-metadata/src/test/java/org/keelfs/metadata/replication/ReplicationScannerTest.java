@@ -68,8 +68,17 @@ class ReplicationScannerTest {
         CompletableFuture<ReplicationScan> scan = new CompletableFuture<>();
         new ReplicationScanner(view, new RepairEvidence(view, new HeapTableMemory(1 << 16)))
                 .scanBlocks(
-                        new NodeCounts(0, PossibleHolders.NONE, 4, IntSet.of(0, 1, 2, 3), List.of(), false, new BitSet(), true),
-                        new BitSet(), 0,
+                        new NodeCounts(
+                                0,
+                                PossibleHolders.NONE,
+                                4,
+                                IntSet.of(0, 1, 2, 3),
+                                List.of(),
+                                false,
+                                new BitSet(),
+                                true),
+                        new BitSet(),
+                        0,
                         queue,
                         scan::complete);
         return cluster.simulation.awaitResult(scan);

@@ -1,13 +1,12 @@
 package org.keelfs.storage.volume;
 
-import org.keelfs.storage.volume.VolumeScanner.LoadedReplica;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import org.keelfs.storage.replica.ReplicaException.Reason;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.storage.volume.VolumeScanner.LoadedReplica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,8 +132,8 @@ final class ReplicaCatalog {
      * worse replica becomes a duplicate. A finalized one can be current, so it stays listed until the better one is (P3). It takes the locks of such blocks itself.
      */
     void installScan(VolumeScanner scan, long volumeId) throws IOException {
- List<LoadedReplica> replacements = new ArrayList<>();
- for (LongList conflicts = tryInstallScan(scan, volumeId);
+        List<LoadedReplica> replacements = new ArrayList<>();
+        for (LongList conflicts = tryInstallScan(scan, volumeId);
                 !conflicts.isEmpty();
                 conflicts = tryInstallScan(scan, volumeId)) {
             for (long blockId : conflicts) {
@@ -166,7 +166,8 @@ final class ReplicaCatalog {
         Replica replica = loaded.replica();
         OpenReplica open = loaded.openReplica();
         Replica listed = findReplica(replica.blockId());
-        if (listed != null && (listed.volumeIndex() == volume.getIndex() || !VolumeScanner.isPreferred(replica, listed))) {
+        if (listed != null
+                && (listed.volumeIndex() == volume.getIndex() || !VolumeScanner.isPreferred(replica, listed))) {
             addDuplicate(volume, open == null ? ReplicaName.of(replica) : open.getName());
             return;
         }

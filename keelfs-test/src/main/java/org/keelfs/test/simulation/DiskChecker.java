@@ -3,7 +3,6 @@ package org.keelfs.test.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Violations.check;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -14,14 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
-import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
@@ -33,9 +28,6 @@ import org.keelfs.metadata.namespace.proto.UpdatePipelineEdit;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.ServiceState;
-import org.keelfs.metadata.server.MetadataServer;
-import org.keelfs.metadata.server.MetadataState;
-import org.keelfs.metadata.server.ServerInstance;
 import org.keelfs.sim.SimulatedNode;
 
 /**
@@ -74,10 +66,10 @@ final class DiskChecker {
     private final int[] powerLossCounts;
 
     DiskChecker(SimulatedCluster cluster, ReferenceState reference) {
-        
+
         this.cluster = cluster;
         this.reference = reference;
- repairs = new RepairChecker(cluster, reference, this);
+        repairs = new RepairChecker(cluster, reference, this);
         powerLossCounts = new int[cluster.storageMachines.size()];
         for (SimulatedNode node : cluster.storageMachines) {
             node.getDisk().setChangeListener(path -> {
@@ -90,10 +82,10 @@ final class DiskChecker {
     }
 
     RepairChecker getRepairChecker() {
- return repairs;
- }
+        return repairs;
+    }
 
- /** Records that {@code node} is acknowledging a sync of its replica in this step. */
+    /** Records that {@code node} is acknowledging a sync of its replica in this step. */
     void noteSync(SimulatedNode node, long blockId) {
         changedKeys.add(new Key(node, blockId));
         syncedKeys.add(new Key(node, blockId));
@@ -115,7 +107,9 @@ final class DiskChecker {
 
     /** Records that an injected fault has given the node an old disk, with replicas that it has deleted since. */
     void noteOldDisk(SimulatedNode node) {
-        holdings.keySet().stream().filter(key -> key.node() == node).forEach(key -> repairs.noteInjectedReplica(node, key.blockId()));
+        holdings.keySet().stream()
+                .filter(key -> key.node() == node)
+                .forEach(key -> repairs.noteInjectedReplica(node, key.blockId()));
         rescanDisk(node);
     }
 
@@ -141,7 +135,7 @@ final class DiskChecker {
             }
         }
         deviations.addAll(repairs.findDeviations());
-holdings.forEach((key, holding) -> {
+        holdings.forEach((key, holding) -> {
             boolean current = reference.state.blocks().exists(key.blockId())
                     && findCurrentHolders(reference.getFacts(key.blockId())).contains(key.node());
             if (!current || holding.replicas.size() > 1) {
@@ -207,13 +201,14 @@ holdings.forEach((key, holding) -> {
                     "I8: a copy of %s to %s was ordered, but the block never lacked a replica",
                     version,
                     node);
-            }
+        }
     }
 
     /** Runs before a committed record is applied, which can release the inode of a file that only a snapshot retains. */
     void observeRecovery(FinishRecoveryEdit recovery) {
         for (int nodeIndex : recovery.getMembersList()) {
-            repairs.noteMember(nodeIndex, reference.state.namespace().getFileBlocks().getLastBlock(recovery.getInode()));
+            repairs.noteMember(
+                    nodeIndex, reference.state.namespace().getFileBlocks().getLastBlock(recovery.getInode()));
         }
     }
 
@@ -250,7 +245,7 @@ holdings.forEach((key, holding) -> {
     }
 
     void checkStep() {
-for (int index = 0; index < powerLossCounts.length; index++) {
+        for (int index = 0; index < powerLossCounts.length; index++) {
             SimulatedNode node = cluster.storageMachines.get(index);
             if (powerLossCounts[index] != node.getPowerLossCount()) {
                 powerLossCounts[index] = node.getPowerLossCount();
@@ -378,7 +373,9 @@ for (int index = 0; index < powerLossCounts.length; index++) {
         if (!reference.state.blocks().isOpen(facts.blockId)) {
             facts.neededRepair |= isShortOfTarget(
                     facts,
-                    findCurrentHolders(facts).stream().filter(holder -> isCounted(holder, facts)).toList());
+                    findCurrentHolders(facts).stream()
+                            .filter(holder -> isCounted(holder, facts))
+                            .toList());
         }
     }
 

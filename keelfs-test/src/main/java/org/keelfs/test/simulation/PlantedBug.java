@@ -210,7 +210,8 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "Repair ignores the roster",
                     "metadata.replication.BlockAssessment",
-                    "if (possibleHolders.isEmpty()) {", "if (true) {"),
+                    "if (possibleHolders.isEmpty()) {",
+                    "if (true) {"),
             new PlantedBug(
                     "Recovery takes an unreachable member for empty",
                     "metadata.recovery.OpenBlockLength",

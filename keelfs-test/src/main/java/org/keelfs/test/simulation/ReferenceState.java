@@ -100,9 +100,9 @@ final class ReferenceState {
         }
         checkStream(record);
         endWriter(edit);
-List<BlockVersion> blocksBeforeCut =
+        List<BlockVersion> blocksBeforeCut =
                 edit.hasTruncate() ? getBlocks(edit.getTruncate().getInode()) : null;
-state.apply(record);
+        state.apply(record);
         recordCount++;
         if (blocksBeforeCut != null) {
             checkCut(edit.getTruncate(), blocksBeforeCut);
@@ -184,7 +184,6 @@ state.apply(record);
             default -> {}
         }
     }
-
 
     private void closeOpenBlock(int inode, long length) {
         long blockId = state.namespace().getFileBlocks().getLastBlock(inode);

@@ -46,9 +46,9 @@ final class RepairChecker {
     private final Set<Key> writtenKeys = new HashSet<>();
 
     private final Set<Key> injectedKeys = new HashSet<>();
- private final Set<Key> unlistedKeys = new HashSet<>();
+    private final Set<Key> unlistedKeys = new HashSet<>();
     private final Map<Long, Set<SimulatedNode>> lastNamedNodesByBlockId = new HashMap<>();
- private final Set<Long> blockIdsWithoutDigest = new HashSet<>();
+    private final Set<Long> blockIdsWithoutDigest = new HashSet<>();
 
     /** A deposed server can decide on outdated state, so a decision fails the run only once its order is delivered. */
     private final Map<Decision, List<SimulatedNode>> holdersByNeedlessCopy = new HashMap<>();
@@ -75,8 +75,8 @@ final class RepairChecker {
     void observeDecision(SimulatedNode server, MetadataState state, CopyTargets targets) {
         for (CopyTargets.Target target : targets.getOrderedList()) {
             long blockId = target.getBlockId();
-            Decision decision = new Decision(
-                    server, new Key(getMachine(state.roster().getNode(target.getNodeIndex())), blockId));
+            Decision decision =
+                    new Decision(server, new Key(getMachine(state.roster().getNode(target.getNodeIndex())), blockId));
             List<SimulatedNode> holders = cluster.storageMachines.stream()
                     .filter(node -> isCounted(state, node, blockId))
                     .toList();
@@ -112,7 +112,7 @@ final class RepairChecker {
             }
         }
         cluster.storageMachines.forEach(node -> noteUnlistedFile(node, blockId));
- if (!hasDigests()) {
+        if (!hasDigests()) {
             blockIdsWithoutDigest.add(blockId);
         }
         if (reference.state.blocks().isOpen(blockId) || !hasDigests()) {
@@ -129,9 +129,9 @@ final class RepairChecker {
         }
         Sets.difference(namedNodes, lastNamedNodesByBlockId.getOrDefault(blockId, namedNodes))
                 .forEach(node -> {
- injectedKeys.remove(new Key(node, blockId));
- unlistedKeys.remove(new Key(node, blockId));
-});
+                    injectedKeys.remove(new Key(node, blockId));
+                    unlistedKeys.remove(new Key(node, blockId));
+                });
         lastNamedNodesByBlockId.put(blockId, namedNodes);
         for (SimulatedNode node : namedNodes) {
             check(
@@ -171,8 +171,11 @@ final class RepairChecker {
 
     /** The volume of the listed file has left service before the node could move the other file to the trash. */
     private void noteUnlistedFile(SimulatedNode node, long blockId) {
-        SimulatedCluster.StorageProcess process = disks.getReplicas(node, blockId).size() > 1 ? cluster.findStorageProcess(node) : null;
-        if (process != null && process.store().findReplica(blockId) == null && process.store().getDuplicatedBlockIds().contains(blockId)) {
+        SimulatedCluster.StorageProcess process =
+                disks.getReplicas(node, blockId).size() > 1 ? cluster.findStorageProcess(node) : null;
+        if (process != null
+                && process.store().findReplica(blockId) == null
+                && process.store().getDuplicatedBlockIds().contains(blockId)) {
             unlistedKeys.add(new Key(node, blockId));
         }
     }
@@ -190,10 +193,10 @@ final class RepairChecker {
         // The node's last report is true for the server, also if the file has passed a second verification since.
         boolean isReportedCorrupt = facts.nodesWithReadError.contains(node)
                 && state.locations().getReplicas(blockId).stream()
-                        .anyMatch(classified ->
-                                classified.nodeIndex() == rosterNode.index() && classified.verdict() == Verdict.CORRUPT);
-        BlockVersion version =
-                new BlockVersion(blockId, state.blocks().getStamp(blockId), state.blocks().getLength(blockId));
+                        .anyMatch(classified -> classified.nodeIndex() == rosterNode.index()
+                                && classified.verdict() == Verdict.CORRUPT);
+        BlockVersion version = new BlockVersion(
+                blockId, state.blocks().getStamp(blockId), state.blocks().getLength(blockId));
         return !isReportedCorrupt
                 && hasCountedReplica(
                         state.roster(),
@@ -205,7 +208,8 @@ final class RepairChecker {
     }
 
     /** Returns whether a replica that meets {@code condition} is on a volume that is neither lost nor failed. */
-    private boolean hasCountedReplica(Roster roster, SimulatedNode node, long blockId, Predicate<DiskReplica> condition) {
+    private boolean hasCountedReplica(
+            Roster roster, SimulatedNode node, long blockId, Predicate<DiskReplica> condition) {
         RosterNode rosterNode = roster.findNode(node.getName());
         return rosterNode != null
                 && disks.getReplicas(node, blockId).stream().filter(condition).anyMatch(replica -> {
@@ -221,8 +225,10 @@ final class RepairChecker {
             enumeratedNodeCount = nodes.size();
             for (Set<RosterNode> subset : Sets.powerSet(new LinkedHashSet<>(nodes))) {
                 nodeSetsByDigest.put(
-                        HolderDigest.computeDigest(IntArrayList.toList(subset.stream().mapToInt(RosterNode::index))),
-                        new LinkedHashSet<>(subset.stream().map(this::getMachine).toList()));
+                        HolderDigest.computeDigest(
+                                IntArrayList.toList(subset.stream().mapToInt(RosterNode::index))),
+                        new LinkedHashSet<>(
+                                subset.stream().map(this::getMachine).toList()));
             }
         }
         return nodeSetsByDigest.get(reference.state.blocks().getHolderDigest(blockId));

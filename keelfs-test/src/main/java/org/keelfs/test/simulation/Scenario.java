@@ -1,7 +1,6 @@
 package org.keelfs.test.simulation;
 
 import static java.util.Objects.requireNonNull;
-import org.keelfs.metadata.proto.CopyTargets;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.lang.foreign.MemorySegment;
@@ -30,6 +29,7 @@ import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.membership.RosterListener;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.MetadataState;
@@ -354,7 +354,7 @@ public final class Scenario implements SeededScenario {
             MetadataState state = server == null ? null : server.getInstance().getState();
             if (state != null && observedStates.put(machine, state) != state) {
                 ServerInstance instance = requireNonNull(server).getInstance();
- reports.observeNewState(machine, state);
+                reports.observeNewState(machine, state);
                 state.roster().addListener(new RosterListener() {
                     @Override
                     public void onVolumeLost(RosterVolume volume) {
@@ -408,7 +408,7 @@ public final class Scenario implements SeededScenario {
         } else if (message instanceof Order order) {
             LOG.debug("From {}: {}", source, order);
             disks.observeOrder(target, order);
- disks.getRepairChecker().observeOrder(source, target, order);
+            disks.getRepairChecker().observeOrder(source, target, order);
             recoveries.observeOrder(target, order);
             orderFences.observeOrder(source, target, order);
             countMessage("order " + order.getKindCase(), target);

@@ -1,10 +1,9 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.admin.AdminOperation;
-import com.google.protobuf.Empty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
@@ -199,16 +199,16 @@ class HolderDigestTest {
         restartStandbyWithout(cluster, holder);
         cluster.failOver();
         cluster.runSeconds(5);
- cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
- cluster.killAndDeclareLost(holder);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.killAndDeclareLost(holder);
         cluster.runSeconds(1);
         cluster.simulation.getNetwork().heal();
         cluster.simulation.getNetwork().partition(List.of(holder), List.of(successor));
         cluster.nodes.startNode(cluster.getStorageNode(8));
         cluster.nodes.startNode(holder);
- cluster.runSeconds(5);
- cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
- cluster.failOver();
+        cluster.runSeconds(5);
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.failOver();
         cluster.runSeconds(10);
 
         cluster.assertOrderCounts(0, 0);
@@ -329,7 +329,6 @@ class HolderDigestTest {
         cluster.assertOrderCounts(1, 0);
     }
 
-    
     @Test
     void successorRepairsALossBesideAnUnconfirmedHolder() throws IOException {
         ScriptedCluster cluster = new ScriptedCluster(1, NODE_COUNT, Map.of());

@@ -22,21 +22,22 @@ class ReturningRackTest {
 
     @Test
     void movesOnlyTheBlockThatWasWrittenDuringARacksAbsence() throws IOException {
-ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
+        ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
         cluster.writeFile("/three-racks", 3);
- List.of(0, 3, 6).forEach(index -> cluster.getStorageNode(index).crash());
- cluster.runSeconds(12);
- long blockId = cluster.writeFile("/two-racks", 3);
+        List.of(0, 3, 6).forEach(index -> cluster.getStorageNode(index).crash());
+        cluster.runSeconds(12);
+        long blockId = cluster.writeFile("/two-racks", 3);
         cluster.runSeconds(13);
 
         cluster.nodes.startStoppedNodes();
         cluster.runSeconds(30);
 
- cluster.assertOrderCounts(1, 1);
- assertThat(cluster.countRacks(blockId)).isEqualTo(3);
- }
+        cluster.assertOrderCounts(1, 1);
+        assertThat(cluster.countRacks(blockId)).isEqualTo(3);
+    }
 
- @Test @ExpectedToFail(
+    @Test
+    @ExpectedToFail(
             value = "A server that is serving clients does not pace the full reports of a returning rack",
             failure = "to be less than: 4")
     void finishesFewerFullReportsAtOnceThanItHasProcessors() throws IOException {

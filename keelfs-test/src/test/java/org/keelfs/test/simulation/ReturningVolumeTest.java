@@ -1,10 +1,9 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.block.ReplicaLocations;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.sim.SimulatedNode;
 
 /** A volume that the holder digests exclude reports again. */
@@ -76,11 +76,17 @@ class ReturningVolumeTest {
         smallCluster.assertOrderCounts(1, 0);
 
         holder.getDisk().clearFaults();
-        ReplicaLocations locations = smallCluster.nodes.findServer(smallCluster.awaitActiveServer()).getInstance().getState().locations();
-        smallCluster.simulation.addInvariant(() -> assertThat(locations.getCurrentNodes(blockId)).hasSize(3));
- smallCluster.runSeconds(120);
+        ReplicaLocations locations = smallCluster
+                .nodes
+                .findServer(smallCluster.awaitActiveServer())
+                .getInstance()
+                .getState()
+                .locations();
+        smallCluster.simulation.addInvariant(
+                () -> assertThat(locations.getCurrentNodes(blockId)).hasSize(3));
+        smallCluster.runSeconds(120);
 
-assertThat(smallCluster.getReplicaFile(holder, blockId)).isEqualTo(file);
+        assertThat(smallCluster.getReplicaFile(holder, blockId)).isEqualTo(file);
         smallCluster.assertOrderCounts(1, 0);
     }
 

@@ -7,11 +7,11 @@ import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 
 /** At feature version 4 no block has a holder digest, and the replica bounds must stay true for the previous release. */
@@ -65,7 +65,12 @@ class UnfinalizedRepairTest {
     }
 
     private int getReplicaBound(long blockId) {
-        return cluster.nodes.findServer(cluster.awaitActiveServer()).getInstance().getState().blocks().getReplicaBound(blockId);
+        return cluster.nodes
+                .findServer(cluster.awaitActiveServer())
+                .getInstance()
+                .getState()
+                .blocks()
+                .getReplicaBound(blockId);
     }
 
     private void restartServersWithoutNode(int nodeIndex) {
