@@ -44,7 +44,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <test.heap>1g</test.heap>
     <!-- LocatedBlocks asserts that a file keeps its block boundaries, which a truncate and an append can move. -->
-    <test.jvm.options>-Xmx${test.heap} -XX:MaxDirectMemorySize=1g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -da:org.apache.hadoop.hdfs.protocol.LocatedBlocks</test.jvm.options>
+    <test.jvm.options>-Xmx${test.heap} -XX:MaxDirectMemorySize=1g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/sun.nio.ch=ALL-UNNAMED -da:org.apache.hadoop.hdfs.protocol.LocatedBlocks</test.jvm.options>
     <!-- The disabled checks are stylistic, or reject idioms that Netty and binary formats require. -->
     <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF -Xep:InlineMeSuggester:OFF</errorprone.options>
   </properties>

@@ -10,6 +10,8 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.StandardSocketOptions;
+import java.nio.channels.NetworkChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +35,21 @@ class GatewayServerTest {
     /** Accepts any Authorization header, and reads a refused request's body, as the S3 gateway does. */
     private static final class TestHandler extends FrontEndHandler {
         @Override
-        protected void serveRequest(Request request, Response response, ClientConnection connection) {
+        protected void serveRequest(Request request, Response response, ClientConnection connection)
+                throws IOException {
             if (!request.getHeaders().contains(HttpHeader.AUTHORIZATION)) {
                 throw new SecurityException("no credential");
             }
             markAuthenticated(request);
+            NetworkChannel channel = (NetworkChannel) request.getConnectionMetaData()
+                    .getConnection()
+                    .getEndPoint()
+                    .getTransport();
+            response.getHeaders()
+                    .put(
+                            "Probed",
+                            channel.getOption(StandardSocketOptions.SO_KEEPALIVE)
+                                    .toString());
         }
 
         @Override
@@ -86,6 +98,18 @@ class GatewayServerTest {
                 assertThat(readHeader(socket)).contains("HTTP/1.1 200 OK");
                 Thread.sleep(SEND_INTERVAL);
             }
+        }
+    }
+
+    @Test
+    void probesTheClientOnlyDuringAChange() throws Exception {
+        try (GatewayServer server = startServer(GatewayServer.IDLE_TIMEOUT);
+                Socket socket = connectTo(server)) {
+            sendText(socket, REQUEST_START + "Authorization: key\r\n\r\n");
+            assertThat(readHeader(socket)).contains("Probed: true");
+
+            sendText(socket, REQUEST_START.replace("PUT", "GET") + "Authorization: key\r\n\r\n");
+            assertThat(readHeader(socket)).contains("Probed: false");
         }
     }
 

@@ -48,7 +48,7 @@ public final class RequestRetries {
         return mayHaveEffect;
     }
 
-    /** Makes a retryable error that arrives {@code timeout} from now or later end the request with {@code message}. */
+    /** Makes a retryable error or a network failure that arrives {@code timeout} from now or later end the request with {@code message}. */
     public void setRetryTimeout(Duration timeout, String message) {
         maxRequestAge = requestAge.get().plus(timeout);
         timeoutMessage = message;
@@ -61,15 +61,14 @@ public final class RequestRetries {
                     || failure instanceof ConnectTimeoutException
                     || failure instanceof NoRouteToHostException;
             checkConnection(methodName, !unsent);
+            checkTimeout();
             return;
         }
         IOException refusal = remote.unwrapRemoteException(RetriableException.class, StandbyException.class);
         if (refusal == remote) {
             return;
         }
-        if (requestAge.get().compareTo(maxRequestAge) >= 0) {
-            throw new RetriableException(timeoutMessage);
-        }
+        checkTimeout();
         String message = String.valueOf(remote.getMessage());
         boolean outcomeUnknown = message.startsWith(RpcCall.UNKNOWN_OUTCOME);
         boolean expired = requestAge.get().compareTo(MAX_SAFE_MODE_WAIT) >= 0;
@@ -83,6 +82,12 @@ public final class RequestRetries {
             throw refusal;
         }
         checkConnection(methodName, outcomeUnknown);
+    }
+
+    private void checkTimeout() throws RetriableException {
+        if (requestAge.get().compareTo(maxRequestAge) >= 0) {
+            throw new RetriableException(timeoutMessage);
+        }
     }
 
     private void checkConnection(String methodName, boolean outcomeUnknown) throws IOException {

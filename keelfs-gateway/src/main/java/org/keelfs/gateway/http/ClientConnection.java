@@ -18,6 +18,7 @@ public final class ClientConnection {
     private final Request request;
     private final Response response;
     private boolean bodyPending;
+    private boolean startedEarly;
 
     ClientConnection(Request request, Response response) {
         this.request = request;
@@ -32,6 +33,15 @@ public final class ClientConnection {
 
     public void markBodyRead() {
         bodyPending = false;
+        KeepAliveProbes.finishBody(request);
+    }
+
+    /** Lets another thread send the start of the response while the change runs. {@link #checkOpen} goes on working. */
+    public synchronized void prepareEarlyResponse() {
+        // No header can be added after a check has consumed a part of the next request.
+        response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+        startedEarly = true;
+        KeepAliveProbes.limitRetransmissions(request);
     }
 
     /** Reads a body that the operation does not use. */
@@ -41,8 +51,8 @@ public final class ClientConnection {
     }
 
     /** Fails if the client has closed its side. That cannot be seen before the request's body has been read. */
-    public void checkOpen() throws IOException {
-        if (bodyPending || response.isCommitted()) {
+    public synchronized void checkOpen() throws IOException {
+        if (bodyPending || (response.isCommitted() && !startedEarly)) {
             return;
         }
         EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
@@ -51,7 +61,7 @@ public final class ClientConnection {
             throw new IOException(
                     "the request is cancelled, because the client has closed its connection", new EofException());
         }
-        if (byteCount > 0) {
+        if (byteCount > 0 && !startedEarly) {
             // These bytes began a pipelined request, which the client repeats on a new connection.
             response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
         }

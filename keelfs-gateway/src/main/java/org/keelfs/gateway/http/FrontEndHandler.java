@@ -43,10 +43,16 @@ public abstract class FrontEndHandler extends Handler.Abstract {
         return false;
     }
 
+    /** Returns whether every path at the host of {@code request} names data, so that it has no monitoring endpoints. */
+    protected boolean ownsAllPaths(Request request) {
+        return false;
+    }
+
     @Override
     public final boolean handle(Request request, Response response, Callback callback) {
         try {
             serveOrSendError(request, response);
+            KeepAliveProbes.stopProbes(request);
         } catch (IOException | RuntimeException e) {
             LOG.debug("A response to {} was aborted", Request.getRemoteAddr(request), e);
             callback.failed(e);

@@ -2,71 +2,94 @@ package org.keelfs.gateway.http;
 
 import java.time.Duration;
 import java.util.Optional;
+import org.apache.hadoop.ipc.RetriableException;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.server.handler.QoSHandler;
 import org.eclipse.jetty.util.Callback;
 
 /**
- * Bounds the reads in progress, and separately the changes and the long polls, so that waiting ones block no read. Further requests wait in
- * a queue, without a thread.
+ * Bounds the reads in progress, and separately the changes, the long polls and the open downloads, so that waiting ones block no read.
+ * A connection has one request at a time, so the limit of connections bounds the queues.
  */
 public final class RequestLimits extends Handler.Wrapper {
-    private final QoSHandler readLimit;
-    private final QoSHandler changeLimit;
-    private volatile long lastReadStartNanos = System.nanoTime();
-    private volatile long lastChangeStartNanos = System.nanoTime();
+    private static final String PERMIT_ATTRIBUTE = "keelfs.permit";
 
-    public RequestLimits(FrontEndHandler frontEnd, int maxRequestCount, int maxLongPollCount, int maxQueuedCount) {
-        Handler startRecorder = new Handler.Wrapper(frontEnd) {
-            @Override
-            public boolean handle(Request request, Response response, Callback callback) throws Exception {
-                if (!isRead(request)) {
-                    lastChangeStartNanos = System.nanoTime();
-                } else if (!frontEnd.isLongPoll(request)) {
-                    lastReadStartNanos = System.nanoTime();
-                }
-                return super.handle(request, response, callback);
-            }
-        };
-        changeLimit = createLimit(startRecorder, maxRequestCount, maxQueuedCount);
-        changeLimit.excludeMethod("GET", "HEAD");
-        readLimit = createLimit(changeLimit, maxRequestCount, maxQueuedCount);
-        readLimit.includeMethod("GET", "HEAD");
-        readLimit.exclude(frontEnd::isLongPoll);
-        QoSHandler longPollLimit = createLimit(readLimit, maxLongPollCount, maxQueuedCount);
-        longPollLimit.include(frontEnd::isLongPoll);
-        setHandler(longPollLimit);
+    /** What a request holds. Used by that request's thread. */
+    private static final class Permit {
+        final DownloadBudget downloads;
+        Runnable release;
+
+        Permit(DownloadBudget downloads, Runnable release) {
+            this.downloads = downloads;
+            this.release = release;
+        }
+    }
+
+    private final FrontEndHandler frontEnd;
+    private final PermitQueue reads;
+    private final PermitQueue changes;
+    private final PermitQueue longPolls;
+    private final DownloadBudget downloads = new DownloadBudget();
+
+    public RequestLimits(FrontEndHandler frontEnd, int maxRequestCount, int maxLongPollCount) {
+        super(frontEnd);
+        this.frontEnd = frontEnd;
+        reads = new PermitQueue("reads", maxRequestCount);
+        changes = new PermitQueue("changes", maxRequestCount);
+        longPolls = new PermitQueue("long polls", maxLongPollCount);
     }
 
     public static boolean isRead(Request request) {
         return HttpMethod.GET.is(request.getMethod()) || HttpMethod.HEAD.is(request.getMethod());
     }
 
+    /**
+     * Exchanges the permit of {@code request} for a share of the {@link DownloadBudget}. Call it before the first write of a body,
+     * which blocks for as long as the client does not read.
+     */
+    public static void startDownload(Request request, String user, int blockCount) throws RetriableException {
+        Permit permit = (Permit) request.getAttribute(PERMIT_ATTRIBUTE);
+        Runnable release = permit.downloads.acquireShare(user, blockCount);
+        permit.release.run();
+        permit.release = release;
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback) {
+        PermitQueue queue = !isRead(request) ? changes : frontEnd.isLongPoll(request) ? longPolls : reads;
+        KeepAliveProbes.startProbes(request);
+        Runnable task = () -> runRequest(queue, request, response, callback);
+        if (queue.tryAcquire(() -> request.getContext().execute(task))) {
+            task.run();
+        }
+        return true;
+    }
+
+    /** See {@link FrontEndHandler#ownsAllPaths}. */
+    public boolean ownsAllPaths(Request request) {
+        return frontEnd.ownsAllPaths(request);
+    }
+
     public int getQueuedCount() {
-        return readLimit.getSuspendedRequestCount() + changeLimit.getSuspendedRequestCount();
+        return reads.getQueuedCount() + changes.getQueuedCount();
     }
 
     /** Describes a queue from which no request has started for {@code timeout}, if there is one. */
     public Optional<String> findStall(Duration timeout) {
-        return findStall(readLimit, lastReadStartNanos, timeout, "reads")
-                .or(() -> findStall(changeLimit, lastChangeStartNanos, timeout, "changes"));
+        return reads.findStall(timeout).or(() -> changes.findStall(timeout));
     }
 
-    private static Optional<String> findStall(QoSHandler limit, long lastStartNanos, Duration timeout, String kind) {
-        int queuedCount = limit.getSuspendedRequestCount();
-        return queuedCount > 0 && System.nanoTime() - lastStartNanos >= timeout.toNanos()
-                ? Optional.of("%d %s are queued, and none has started for %d s"
-                        .formatted(queuedCount, kind, timeout.toSeconds()))
-                : Optional.empty();
-    }
-
-    private static QoSHandler createLimit(Handler handler, int maxRequestCount, int maxQueuedCount) {
-        QoSHandler limit = new QoSHandler(handler);
-        limit.setMaxRequestCount(maxRequestCount);
-        limit.setMaxSuspendedRequestCount(maxQueuedCount);
-        return limit;
+    private void runRequest(PermitQueue queue, Request request, Response response, Callback callback) {
+        Permit permit = new Permit(downloads, queue::releasePermit);
+        try {
+            request.setAttribute(PERMIT_ATTRIBUTE, permit);
+            var _ = frontEnd.handle(request, response, callback);
+        } catch (RuntimeException | Error e) {
+            callback.failed(e);
+        } finally {
+            permit.release.run();
+        }
     }
 }

@@ -32,6 +32,7 @@ public final class MonitoringHandler extends Handler.Wrapper {
     private static final Set<String> PATHS = Set.of("/health", "/ready", "/metrics");
     private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
+    private final RequestLimits limits;
     private final RequestGuard guard;
     private final boolean secure;
     private final Readiness readiness;
@@ -61,6 +62,7 @@ public final class MonitoringHandler extends Handler.Wrapper {
     /** {@code clusterCall} fails unless the cluster answers by the route of a request. If {@code secure} is set, a client without a certificate learns only the status of {@code /health} and {@code /ready}, as a load balancer must. */
     public MonitoringHandler(RequestLimits limits, RequestGuard guard, IORunnable clusterCall, boolean secure) {
         super(limits);
+        this.limits = limits;
         this.guard = guard;
         this.secure = secure;
         readiness = new Readiness(limits, clusterCall);
@@ -76,7 +78,9 @@ public final class MonitoringHandler extends Handler.Wrapper {
 
     @Override
     public boolean handle(Request request, Response response, Callback callback) throws Exception {
-        if (PATHS.contains(request.getHttpURI().getPath()) && RequestLimits.isRead(request)) {
+        if (PATHS.contains(request.getHttpURI().getPath())
+                && RequestLimits.isRead(request)
+                && !limits.ownsAllPaths(request)) {
             serveEndpoint(request, response, callback);
             return true;
         }

@@ -53,6 +53,10 @@ public final class Download implements Closeable {
         }
     }
 
+    public int getBlockCount() throws IOException {
+        return length == 0 ? 0 : input.getAllBlocks().size();
+    }
+
     public long getLength() {
         return length;
     }

@@ -133,12 +133,17 @@ public final class Uploads {
             if (existing.isDirectory() || !options.overwrites()) {
                 throw new FileAlreadyExistsException(path + " already exists");
             }
-            fileSystem.access(path, FsAction.WRITE);
-        } else if (!options.creates()) {
-            throw new FileNotFoundException(path + " does not exist, and the upload may only overwrite it");
-        } else {
-            checkNewPath(path);
+            try {
+                fileSystem.access(path, FsAction.WRITE);
+                return;
+            } catch (FileNotFoundException _) {
+                // Another client has deleted it since, so it counts as absent.
+            }
         }
+        if (!options.creates()) {
+            throw new FileNotFoundException(path + " does not exist, and the upload may only overwrite it");
+        }
+        checkNewPath(path);
     }
 
     /** The server would see {@code path} only in the rename, after the temporary file has created its parents. */

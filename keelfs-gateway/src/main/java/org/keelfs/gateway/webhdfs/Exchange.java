@@ -3,11 +3,13 @@ package org.keelfs.gateway.webhdfs;
 import java.io.IOException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.io.IOUtils;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.keelfs.gateway.client.UserFileSystems;
 import org.keelfs.gateway.http.ClientConnection;
+import org.keelfs.gateway.http.RequestLimits;
 import org.keelfs.gateway.transfer.Download;
 
 /** One request for {@code path}, with the Hadoop client of its user. */
@@ -25,7 +27,14 @@ record Exchange(
     }
 
     Download openDownload() throws IOException {
-        return Download.openFile(fileSystem().getClient(), path);
+        Download download = Download.openFile(fileSystem().getClient(), path);
+        try {
+            RequestLimits.startDownload(request, user.name(), download.getBlockCount());
+            return download;
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeStream(download);
+            throw e;
+        }
     }
 
     DistributedFileSystem fileSystem() {

@@ -69,6 +69,17 @@ class RequestRetriesTest {
                 .withMessageStartingWith(UNKNOWN_OUTCOME);
     }
 
+    @Test
+    void endsTheRetriesOfNetworkFailuresAtTheTimeout() throws IOException {
+        retries.setRetryTimeout(Duration.ofSeconds(30), "unavailable");
+        retries.checkRetry("getObject", new ConnectException());
+
+        requestAge = requestAge.plusSeconds(30);
+        assertThatThrownBy(() -> retries.checkRetry("getObject", new ConnectException()))
+                .isInstanceOf(RetriableException.class)
+                .hasMessage("unavailable");
+    }
+
     private void checkConnection() throws IOException {
         if (inputClosed) {
             throw new IOException("cancelled");

@@ -35,6 +35,7 @@ import org.keelfs.s3.wire.XmlWriter;
 final class MultipartUploads {
     private static final long MIN_PART_BYTES = 5 << 20;
     private static final Pattern MD5_HEX = Pattern.compile("[0-9a-f]{32}");
+    private static final int MAX_COMMIT_ATTEMPT_COUNT = 10;
     private static final int TIME_DIGIT_COUNT = 12;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -87,7 +88,7 @@ final class MultipartUploads {
         List<ChosenPart> chosenParts = parseParts(exchange.readDocument(/* checksumsBody= */ false));
         ObjectAttributes attributes;
         try {
-            attributes = commitParts(exchange, name, chosenParts);
+            attributes = commitCurrentParts(exchange, name, chosenParts);
         } catch (S3Exception e) {
             attributes = e.getError() == S3Error.NO_SUCH_UPLOAD ? findEarlierResult(exchange, name, chosenParts) : null;
             if (attributes == null) {
@@ -144,10 +145,32 @@ final class MultipartUploads {
         return parts;
     }
 
-    /** The commit names the parts by file id, so it fails if one is replaced after these checks. */
-    private static ObjectAttributes commitParts(Exchange exchange, ObjectName name, List<ChosenPart> chosenParts)
+    /** A commit fails if a part is replaced after the listing. A repeat of its upload replaces it by one with the same ETag. */
+    private static ObjectAttributes commitCurrentParts(Exchange exchange, ObjectName name, List<ChosenPart> chosenParts)
             throws IOException {
         ObjectListing listing = exchange.client().listUploads(name);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return commitParts(exchange, name, chosenParts, listing);
+            } catch (S3Exception e) {
+                if (e.getError() != S3Error.INVALID_PART) {
+                    throw e;
+                }
+                ObjectListing staleListing = listing;
+                listing = exchange.client().listUploads(name);
+                if (listing.equals(staleListing)) {
+                    throw e;
+                }
+                S3Error.SERVICE_UNAVAILABLE.require(
+                        attempt < MAX_COMMIT_ATTEMPT_COUNT, "The parts keep being replaced; repeat the request");
+            }
+        }
+    }
+
+    /** The commit names the parts by their file ids in {@code listing}. */
+    private static ObjectAttributes commitParts(
+            Exchange exchange, ObjectName name, List<ChosenPart> chosenParts, ObjectListing listing)
+            throws IOException {
         List<ObjectStatus> parts = matchParts(chosenParts, listing.getEntriesList());
         long length = parts.stream().mapToLong(ObjectStatus::getLength).sum();
         String statedLength = exchange.request().findHeader("x-amz-mp-object-size");

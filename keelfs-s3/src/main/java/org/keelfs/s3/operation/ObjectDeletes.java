@@ -45,27 +45,30 @@ final class ObjectDeletes {
         boolean quiet = Boolean.parseBoolean(list.fields().get("Quiet"));
         ObjectName.Builder name = exchange.createName("").toBuilder();
         XmlWriter xml = XmlWriter.createResult("DeleteResult");
-        for (Map<String, String> object : list.items()) {
-            String key = requireNonNull(object.get("Key"));
-            ObjectCondition.Builder condition = ObjectCondition.newBuilder();
-            Optional.ofNullable(object.get("ETag"))
-                    .map(ObjectHeaders::unquoteTag)
-                    .ifPresent(condition::setIfMatch);
-            RetryTimeouts.startShortTimeout();
-            try {
-                exchange.client().deleteObject(name.setKey(key).build(), condition.build(), exchange.connection());
-                if (!quiet) {
-                    xml.beginElement("Deleted").addField("Key", key).endElement();
+        try (ResponsePadding padding = new ResponsePadding(exchange.response(), exchange.connection())) {
+            for (Map<String, String> object : list.items()) {
+                padding.checkDelivered();
+                String key = requireNonNull(object.get("Key"));
+                ObjectCondition.Builder condition = ObjectCondition.newBuilder();
+                Optional.ofNullable(object.get("ETag"))
+                        .map(ObjectHeaders::unquoteTag)
+                        .ifPresent(condition::setIfMatch);
+                RetryTimeouts.startShortTimeout();
+                try {
+                    exchange.client().deleteObject(name.setKey(key).build(), condition.build(), exchange.connection());
+                    if (!quiet) {
+                        xml.beginElement("Deleted").addField("Key", key).endElement();
+                    }
+                } catch (S3Exception e) {
+                    if (!KEY_ERRORS.contains(e.getError())) {
+                        throw e;
+                    }
+                    xml.beginElement("Error")
+                            .addField("Key", key)
+                            .addField("Code", e.getError().getCode())
+                            .addField("Message", String.valueOf(e.getMessage()))
+                            .endElement();
                 }
-            } catch (S3Exception e) {
-                if (!KEY_ERRORS.contains(e.getError())) {
-                    throw e;
-                }
-                xml.beginElement("Error")
-                        .addField("Key", key)
-                        .addField("Code", e.getError().getCode())
-                        .addField("Message", String.valueOf(e.getMessage()))
-                        .endElement();
             }
         }
         xml.sendDocument(exchange.response());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpHeader;
@@ -13,6 +14,7 @@ import org.eclipse.jetty.io.RetainableByteBuffer;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.gateway.http.RequestLimits;
 import org.keelfs.metadata.namespace.object.ObjectPaths;
 import org.keelfs.metadata.s3.proto.ObjectStatus;
 import org.keelfs.s3.cluster.ObjectReader;
@@ -77,8 +79,15 @@ final class ObjectReads {
         RequestedRange range = ifRange == null || ReadConditions.containsTag(ifRange, status) ? requested : null;
         long offset = range == null ? 0 : range.getStart(status.getLength());
         long length = range == null ? status.getLength() : range.getLength(status.getLength());
-        S3Error.INVALID_RANGE.require(
-                range == null || length > 0, "The range is outside the object's " + status.getLength() + " bytes");
+        if (range != null && length <= 0) {
+            // The AWS Common Runtime recognizes an empty object by its size in this error.
+            throw new S3Exception(
+                    S3Error.INVALID_RANGE,
+                    "The range is outside the object's " + status.getLength() + " bytes",
+                    ImmutableMap.of(
+                            "RangeRequested", exchange.request().getHeader("range"),
+                            "ActualObjectSize", Long.toString(status.getLength())));
+        }
         long remainingBytes = isHead(exchange) ? 0 : length;
         reader.selectRange(offset, remainingBytes);
         RetainableByteBuffer pooled = exchange.httpRequest()
@@ -89,9 +98,14 @@ final class ObjectReads {
             ByteBuffer buffer = pooled.getByteBuffer();
             // The first read precedes the headers, so that another version can still take this one's place.
             remainingBytes -= Math.max(0, reader.read(buffer.clear()));
+            if (!isHead(exchange)) {
+                // The list of one window is small beside the buffers.
+                RequestLimits.startDownload(
+                        exchange.httpRequest(), exchange.caller().user(), /* blockCount= */ 0);
+            }
             putHeaders(exchange, status, range == null);
             response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
-            if (range != null) {
+            if (range != null || (length > 0 && exchange.request().hasParameter("partNumber"))) {
                 response.setStatus(HttpStatus.PARTIAL_CONTENT_206);
                 exchange.putHeader(
                         "Content-Range", "bytes " + offset + "-" + (offset + length - 1) + "/" + status.getLength());

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.keelfs.metadata.namespace.object.ObjectPaths;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
@@ -173,9 +175,19 @@ final class ObjectWrites {
         long length = range.getLength(source.getStatus().getLength());
         Payload.checkLength(length, Payload.MAX_BYTES);
         source.selectRange(range.offset(), length);
-        Payload payload = new Payload(Channels.newInputStream(source), length);
-        payload.requireAlgorithm(ChecksumAlgorithm.parseName(algorithm));
-        long modificationTime = writer.writeObject(payload);
+        Payload payload;
+        long modificationTime;
+        try (ResponsePadding padding = new ResponsePadding(exchange.response(), exchange.connection())) {
+            InputStream input = new ProxyInputStream(Channels.newInputStream(source)) {
+                @Override
+                protected void beforeRead(int byteCount) throws IOException {
+                    padding.checkDelivered();
+                }
+            };
+            payload = new Payload(input, length);
+            payload.requireAlgorithm(ChecksumAlgorithm.parseName(algorithm));
+            modificationTime = writer.writeObject(payload);
+        }
         XmlWriter xml = XmlWriter.createResult(resultName)
                 .addTime("LastModified", modificationTime)
                 .addETag(payload.getDigests().getEtag());

@@ -81,6 +81,11 @@ public final class S3Handler extends FrontEndHandler {
     }
 
     @Override
+    protected boolean ownsAllPaths(Request request) {
+        return S3Request.findHostBucket(request, domains).isPresent();
+    }
+
+    @Override
     protected void sendError(Request request, Response response, Exception failure) throws IOException {
         S3Error error = classifyFailure(failure);
         if (error == S3Error.INTERNAL_ERROR) {
@@ -90,11 +95,14 @@ public final class S3Handler extends FrontEndHandler {
         }
         discardBody(request);
         response.setStatus(error.getStatus());
-        XmlWriter.createError()
+        XmlWriter xml = XmlWriter.createError()
                 .addField("Code", error.getCode())
                 .addField(
-                        "Message", CharMatcher.javaIsoControl().replaceFrom(String.valueOf(failure.getMessage()), '?'))
-                .sendDocument(response);
+                        "Message", CharMatcher.javaIsoControl().replaceFrom(String.valueOf(failure.getMessage()), '?'));
+        if (failure instanceof S3Exception refusal) {
+            refusal.getDetails().forEach(xml::addField);
+        }
+        xml.sendDocument(response);
     }
 
     private static S3Error classifyFailure(Exception failure) {

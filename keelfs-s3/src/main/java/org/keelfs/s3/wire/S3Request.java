@@ -44,11 +44,7 @@ public record S3Request(
         // Jetty's own decoding would resolve dots, and drop whatever follows a semicolon.
         String rawPath = String.valueOf(request.getHttpURI().getPath());
         S3Error.INVALID_URI.require(rawPath.startsWith("/"), "The path must start with a slash");
-        String host = Request.getServerName(request).toLowerCase(Locale.ROOT);
-        Optional<String> hostBucket = domains.stream()
-                .filter(domain -> host.endsWith("." + domain) && !domains.contains(host))
-                .map(domain -> host.substring(0, host.length() - domain.length() - 1))
-                .findFirst();
+        Optional<String> hostBucket = findHostBucket(request, domains);
         String[] names = (hostBucket.map(bucket -> bucket + "/").orElse("")
                         + UriEncoding.decodeText(rawPath.substring(1)))
                 .split("/", 2);
@@ -60,6 +56,15 @@ public record S3Request(
                 hostBucket.isPresent(),
                 parseQuery(requireNonNullElse(request.getHttpURI().getQuery(), "")),
                 headers);
+    }
+
+    /** Returns the bucket that the host name of {@code request} selects. */
+    public static Optional<String> findHostBucket(Request request, List<String> domains) {
+        String host = Request.getServerName(request).toLowerCase(Locale.ROOT);
+        return domains.stream()
+                .filter(domain -> host.endsWith("." + domain) && !domains.contains(host))
+                .map(domain -> host.substring(0, host.length() - domain.length() - 1))
+                .findFirst();
     }
 
     /** Returns the headers, together with the {@code x-amz-} headers that a presigned URL has moved into its query. */

@@ -16,11 +16,13 @@ import org.eclipse.jetty.server.Response;
 
 /** Builds the XML body of a response. */
 public final class XmlWriter {
+    public static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
     private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss'.000Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
-    private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+    private final StringBuilder text = new StringBuilder();
     private final Deque<String> openElements = new ArrayDeque<>();
 
     private XmlWriter() {}
@@ -92,15 +94,17 @@ public final class XmlWriter {
                 .endElement();
     }
 
-    /** Ends all elements, and sends the document as the whole body of {@code response}. */
+    /** Ends all elements, and sends the document as the body of {@code response}. One that has started early has the {@link #DECLARATION} already. */
     public void sendDocument(Response response) throws IOException {
         while (!openElements.isEmpty()) {
             endElement();
         }
-        byte[] bytes = text.toString().getBytes(UTF_8);
-        response.getHeaders()
-                .put(HttpHeader.CONTENT_TYPE, "application/xml")
-                .put(HttpHeader.CONTENT_LENGTH, bytes.length);
+        byte[] bytes = (response.isCommitted() ? text.toString() : DECLARATION + text).getBytes(UTF_8);
+        if (!response.isCommitted()) {
+            response.getHeaders()
+                    .put(HttpHeader.CONTENT_TYPE, "application/xml")
+                    .put(HttpHeader.CONTENT_LENGTH, bytes.length);
+        }
         Content.Sink.write(response, true, ByteBuffer.wrap(bytes));
     }
 }

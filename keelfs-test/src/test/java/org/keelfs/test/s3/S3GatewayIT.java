@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.Closer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -125,7 +127,7 @@ class S3GatewayIT {
                 cluster.getConfiguration(),
                 ClientConfiguration.createSharedPortConfiguration(cluster.getConfiguration()),
                 new InetSocketAddress("127.0.0.1", 0),
-                List.of());
+                List.of("s3.test"));
         s3 = configureClient(credentials).build();
         secondS3 = configureClient(credentials)
                 .endpointOverride(URI.create("http://127.0.0.1:" + secondGateway.getPort()))
@@ -641,6 +643,72 @@ class S3GatewayIT {
     }
 
     @Test
+    void servesNoMonitoringPageAtTheHostOfABucket() throws IOException {
+        try (Socket socket = new Socket("127.0.0.1", secondGateway.getPort())) {
+            socket.getOutputStream()
+                    .write("GET /ready HTTP/1.1\r\nHost: data.s3.test\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+            assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("AccessDenied");
+        }
+    }
+
+    @Test
+    void answersTheFirstRequestsOfTheCommonRuntime() throws Exception {
+        var _ = putObject("crt/empty", new byte[0]);
+        var _ = putObject("crt/small", new byte[3]);
+
+        assertThat(sendRequest(HttpRequest.newBuilder(presignVersion2(
+                                "GET", "crt/empty", Instant.now().plusSeconds(600)))
+                        .header("Range", "bytes=0-8388607")))
+                .contains("<ActualObjectSize>0</ActualObjectSize>");
+        assertThat(s3.getObjectAsBytes(
+                                get -> get.bucket(BUCKET).key("crt/small").partNumber(1))
+                        .response()
+                        .contentRange())
+                .isEqualTo("bytes 0-2/3");
+    }
+
+    @Test
+    void completesAnUploadWhileAPartIsSentAgain() throws Exception {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (int round = 0; round < 40; round++) {
+                String uploadId = s3.createMultipartUpload(
+                                create -> create.bucket(BUCKET).key("repeated"))
+                        .uploadId();
+                long startNanos = System.nanoTime();
+                CompletedPart part = uploadPart("repeated", uploadId, 1, new byte[1]);
+                long partNanos = System.nanoTime() - startNanos;
+                var _ = threads.submit(() -> uploadPart("repeated", uploadId, 1, new byte[1]));
+                // The rounds start the completion at different stages of the repeat.
+                LockSupport.parkNanos(partNanos * round / 40);
+
+                secondS3.completeMultipartUpload(createCompletion("repeated", uploadId, part));
+            }
+        }
+    }
+
+    @Test
+    void servesReadsBesideMoreIdleDownloadsThanPermits() throws IOException {
+        var _ = putObject("idle", createData(8 << 20));
+        URI url = presignVersion2("GET", "idle", Instant.now().plusSeconds(3600));
+        byte[] head = "GET %s?%s HTTP/1.1\r\nHost: %s\r\n\r\n"
+                .formatted(url.getRawPath(), url.getRawQuery(), url.getAuthority())
+                .getBytes(UTF_8);
+        try (Closer sockets = Closer.create()) {
+            for (int index = 0; index < 260; index++) {
+                Socket socket = sockets.register(new Socket());
+                socket.setReceiveBufferSize(4096);
+                socket.setSoTimeout(60_000);
+                socket.connect(new InetSocketAddress(url.getHost(), url.getPort()));
+                socket.getOutputStream().write(head);
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .isEqualTo("HTTP/1.1 200");
+            }
+            assertThat(listKeys("idle")).containsExactly("idle");
+        }
+    }
+
+    @Test
     void reportsReadinessAndMetrics() throws Exception {
         s3.headBucket(head -> head.bucket(BUCKET));
         assertThat(sendRequest(HttpRequest.newBuilder(endpoint.resolve("/ready"))))
@@ -888,7 +956,11 @@ class S3GatewayIT {
 
     /** The Java SDK has no Signature Version 2, with which boto3 presigns. */
     private URI presignVersion2(String key, Instant expiry) {
-        String text = "PUT\n\n\n" + expiry.getEpochSecond() + "\n/data/" + key;
+        return presignVersion2("PUT", key, expiry);
+    }
+
+    private URI presignVersion2(String method, String key, Instant expiry) {
+        String text = method + "\n\n\n" + expiry.getEpochSecond() + "\n/data/" + key;
         byte[] signature = Hashing.hmacSha1(credentials.secretAccessKey().getBytes(UTF_8))
                 .hashString(text, UTF_8)
                 .asBytes();

@@ -702,6 +702,24 @@ class HttpGatewayIT {
     }
 
     @Test
+    void acceptsAnOverwriteBesideADelete() throws Exception {
+        Path path = new Path("/user/ana/contended");
+        String owner = hdfs.getFileStatus(new Path("/")).getOwner();
+        CompletableFuture<Void> deletes = CompletableFuture.runAsync(() -> Uncheck.run(() -> {
+            for (int round = 0; round < 100; round++) {
+                hdfs.create(path).close();
+                hdfs.delete(path, false);
+            }
+        }));
+        while (!deletes.isDone()) {
+            assertThat(sendRequest("PUT", "/webhdfs/v1" + path + "?op=CREATE&overwrite=true&doas=" + owner)
+                            .statusCode())
+                    .isEqualTo(307);
+        }
+        deletes.get();
+    }
+
+    @Test
     void waitingChangesBlockNoRead() throws Exception {
         Path parent = new Path("/user/ana/waiting");
         webHdfs.mkdirs(parent);
