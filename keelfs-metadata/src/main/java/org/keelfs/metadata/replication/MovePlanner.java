@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
+import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.RosterNode;
 
 /**
@@ -104,9 +105,8 @@ final class MovePlanner {
         cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
         long length = cluster.blocks().getLength(blockId);
         int slot = BlockId.getSlot(blockId);
-        // A replica that is not current can make the copy fail, or decide its volume.
         if (length == 0
-                || cluster.locations().findIrregularSlot(slot, slot + 1) >= 0
+                || (cluster.locations().findIrregularSlot(slot, slot + 1) >= 0 && hasImmovableReplica(blockId))
                 || countStayingReplicas(_ -> true) != cluster.blocks().getReplication(blockId)) {
             return null;
         }
@@ -129,6 +129,14 @@ final class MovePlanner {
         }
         recordMove(bestSource, bestTarget, length);
         return new ReplicaMove(cluster.getVersion(blockId), bestSource.volume, bestTarget.volume);
+    }
+
+    /** A replica that is not current can make the copy fail, or decide its volume. One that a newer backup needs is not deleted. */
+    private boolean hasImmovableReplica(long blockId) {
+        return !cluster.locations().findNodesWithNewerReplica(blockId).isEmpty()
+                || cluster.locations().getReplicas(blockId).stream()
+                        .anyMatch(classified ->
+                                classified.replica().blockId() == blockId && classified.verdict() != Verdict.CURRENT);
     }
 
     private @Nullable VolumeUsage findTarget(VolumeUsage source, long length) {

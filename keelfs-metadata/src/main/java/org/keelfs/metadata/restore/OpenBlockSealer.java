@@ -2,23 +2,30 @@ package org.keelfs.metadata.restore;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.MeasurePrefixOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.SealOrder;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.proto.CloseEdit;
 import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
@@ -30,7 +37,7 @@ import org.keelfs.metadata.replication.ClusterView;
 
 /**
  * Closes the files that were open at the backup. The holders of a file's open block state their replicas, and {@link SealRule}
- * chooses among them. No replica changes, so every other backup still finds its bytes. Apply thread only.
+ * chooses among them. No replica gets shorter or a new stamp, so every other backup still finds its bytes. Apply thread only.
  */
 final class OpenBlockSealer {
     /** Each block's holders read their whole replicas. */
@@ -52,6 +59,9 @@ final class OpenBlockSealer {
 
     /** When each block that an attempt has left open is tried again. */
     private final Long2LongMap retryNanosByBlockId = new Long2LongOpenHashMap();
+
+    /** The blocks that are tried again as soon as safe mode ends. */
+    private final LongSet blockIdsAwaitingCopy = new LongOpenHashSet();
 
     private int runningCount;
 
@@ -117,6 +127,7 @@ final class OpenBlockSealer {
     private boolean isDue(long blockId) {
         return !retryNanosByBlockId.containsKey(blockId)
                 || restored.getNowNanos() - retryNanosByBlockId.get(blockId) >= 0
+                || (!cluster.safeMode().isOn() && blockIdsAwaitingCopy.remove(blockId))
                 || recovery.isLossAccepted(blockId);
     }
 
@@ -178,11 +189,7 @@ final class OpenBlockSealer {
     private void finishAttempt(
             long blockId, Map<Integer, OrderResult> resultsByNode, List<SealRule.Candidate> verifiedPrefixes) {
         SealRule rule = restored.findSealRule(blockId);
-        if (rule == null || !namespace.isReachable(cluster.blocks().getOwner(blockId))) {
-            dropBlock(blockId);
-            return;
-        }
-        if (!trash.isComplete() || cluster.safeMode().getStatus().needsOperator()) {
+        if (!canClose(blockId) || rule == null) {
             return;
         }
         retryNanosByBlockId.put(blockId, restored.getNowNanos() + RETRY_INTERVAL.toNanos());
@@ -208,13 +215,66 @@ final class OpenBlockSealer {
             recovery.recordLossRisk(blockId, decision.lossRisk(), keptLength);
             return;
         }
+        int minCount = FileBlocks.computeMinReplicaCount(cluster.blocks().getReplication(blockId));
+        int[] targets = SealRule.selectCopyTargets(decision, candidates, minCount);
+        if (targets.length == 0 || recovery.isLossAccepted(blockId, keptLength)) {
+            closeBlock(blockId, decision, decision.holders());
+        } else if (cluster.safeMode().isOn()) {
+            blockIdsAwaitingCopy.add(blockId);
+        } else {
+            copyAndClose(blockId, decision, targets);
+        }
+    }
+
+    /** The close makes the replicas of {@code targets} stale, which must not leave saved bytes on one disk (I5). */
+    private void copyAndClose(long blockId, SealRule.Decision decision, int[] targets) {
+        ReplicaVersion version = OrderProtocol.createVersion(blockId, decision.stamp(), decision.length()).toBuilder()
+                .setSealed(true)
+                .build();
+        runningCount++;
+        OrderGroup.sendToAll(
+                targets,
+                (nodeIndex, onResult) ->
+                        orders.sendCopyOrder(nodeIndex, "", decision.holders().getFirst(), version, onResult),
+                copiedNodes -> restored.awaitReports(
+                        () -> Arrays.stream(copiedNodes).allMatch(nodeIndex -> restored.isReported(nodeIndex, version)),
+                        () -> {
+                            runningCount--;
+                            boolean canClose = canClose(blockId);
+                            if (canClose && copiedNodes.length < targets.length) {
+                                recovery.recordLossRisk(
+                                        blockId, "too few nodes could copy its longest replica", decision.length());
+                            } else if (canClose) {
+                                closeBlock(
+                                        blockId,
+                                        decision,
+                                        Stream.concat(
+                                                        decision.holders().stream(),
+                                                        Arrays.stream(copiedNodes)
+                                                                .boxed())
+                                                .toList());
+                            }
+                            startAttempts();
+                        }));
+    }
+
+    private boolean canClose(long blockId) {
+        if (restored.findSealRule(blockId) == null
+                || !namespace.isReachable(cluster.blocks().getOwner(blockId))) {
+            dropBlock(blockId);
+            return false;
+        }
+        return trash.isComplete() && !cluster.safeMode().getStatus().needsOperator();
+    }
+
+    private void closeBlock(long blockId, SealRule.Decision decision, List<Integer> holders) {
         editAppender.accept(NamespaceEdit.newBuilder()
                 .setFinishRecovery(FinishRecoveryEdit.newBuilder()
                         .setInode(cluster.blocks().getOwner(blockId))
                         .setGeneration(decision.stamp())
                         .setLastLength(decision.length())
-                        .addAllMembers(decision.holders())
-                        .setPinsStamp(!decision.holders().isEmpty())));
+                        .addAllMembers(holders)
+                        .setPinsStamp(!holders.isEmpty())));
         dropBlock(blockId);
     }
 
@@ -238,6 +298,7 @@ final class OpenBlockSealer {
 
     private void dropBlock(long blockId) {
         retryNanosByBlockId.remove(blockId);
+        blockIdsAwaitingCopy.remove(blockId);
         recovery.cancelRecovery(blockId);
     }
 

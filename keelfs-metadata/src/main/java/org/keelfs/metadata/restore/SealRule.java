@@ -69,6 +69,20 @@ record SealRule(
         return new Decision(best.stamp(), best.length(), holders, lossRisk);
     }
 
+    /**
+     * Returns the nodes that need a copy of {@code decision} so that {@code minReplicaCount} have it, as far as other replicas exist. A
+     * later stamp is not replaced, because a newer backup may need it.
+     */
+    static int[] selectCopyTargets(Decision decision, List<Candidate> candidates, int minReplicaCount) {
+        return candidates.stream()
+                .filter(candidate -> !decision.holders().isEmpty()
+                        && !decision.holders().contains(candidate.nodeIndex())
+                        && candidate.stamp() <= decision.stamp())
+                .limit(Math.max(0, minReplicaCount - decision.holders().size()))
+                .mapToInt(Candidate::nodeIndex)
+                .toArray();
+    }
+
     /** Orders replicas from the worst to the best: by their bytes up to {@code neededLength}, and then by stamp. */
     private Comparator<Candidate> getRanking(long neededLength) {
         return Comparator.<Candidate, Boolean>comparing(candidate -> candidate.stamp() >= committedStamp)

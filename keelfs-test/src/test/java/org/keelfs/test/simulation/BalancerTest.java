@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.BalancerOperations;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StartBalancerRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.proto.BalancerStatus;
@@ -54,6 +56,27 @@ class BalancerTest {
         assertThat(moveCount).isLessThanOrEqualTo(3 * BLOCK_COUNT / 2);
         cluster.assertOrderCounts(moveCount, moveCount);
         assertThat(getStatus().getMovedBytes()).isEqualTo((long) moveCount * LENGTH);
+    }
+
+    @Test
+    void movesRestoredBlocksWithLongerReplicasOnlyAfterTheHistoryIsDiscarded() {
+        SimulatedBackup.createBackup(cluster.nodes).restoreJournal(cluster.nodes);
+        cluster.runSeconds(5);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+        cluster.runSeconds(10);
+        for (int index = 0; index < BLOCK_COUNT; index++) {
+            cluster.call(new ClientRequest.Truncate("/file-" + index, LENGTH - 1, ScriptedCluster.WRITER));
+        }
+        startBalancer(20_000_000);
+        cluster.runSeconds(60);
+        cluster.assertOrderCounts(0, 0);
+
+        cluster.callAdmin(RepairOperations.DISCARD_HISTORY, Empty.getDefaultInstance());
+        startBalancer(20_000_000);
+        cluster.runSeconds(60);
+
+        assertThat(getStatus().getRunning()).isFalse();
+        assertBalanced(IntStream.of(0, 3));
     }
 
     @Test

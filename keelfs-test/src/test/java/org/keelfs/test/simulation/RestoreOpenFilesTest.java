@@ -282,6 +282,29 @@ class RestoreOpenFilesTest extends RestoreFixture {
     }
 
     @Test
+    void closesNoBlockAtALengthThatOnlyOneNodeHas() throws IOException {
+        OpenFile file = cluster.createFile("/open", 3, 0, 1, 2);
+        long blockId = file.block().blockId();
+        SimulatedBackup backup = createBackup();
+        cluster.writeReplica(getNode(0), file.block(), 900).sync();
+        cluster.writeReplica(getNode(1), file.block(), 700).sync();
+        cluster.writeReplica(getNode(2), file.block(), 700).sync();
+
+        startRestore(backup);
+        cluster.simulation.runUntil(() -> !cluster.nodes
+                .findServer(cluster.nodes.guessActiveServer())
+                .getInstance()
+                .getState()
+                .blocks()
+                .isOpen(blockId));
+        getNode(0).crash();
+        cluster.killAndDeclareLost(getNode(0));
+        cluster.runSeconds(30);
+
+        assertFile("/open", blockId, 900, 2);
+    }
+
+    @Test
     void usesNoReplicaOfASkippedIncarnation() throws IOException {
         OpenFile file = cluster.createFile("/open", 2, 0, 1);
         long blockId = file.block().blockId();
