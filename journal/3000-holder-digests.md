@@ -57,7 +57,7 @@ A returning volume raises its blocks' bounds to all nodes.
 
 | Guess | Result |
 | --- | --- |
-| A trim needs its sync only from version 5 on | Ten of 400 seeds failed: a trim, the finalization, a power loss. An older node ignores the flag, so it is always set. |
+| A trim needs its sync only from version 5 on | Eleven of 400 seeds failed: a trim, the finalization, a power loss. An older node ignores the flag, so it is always set. |
 | Only a closed block awaits a copy | A copy finished during an append that changed nothing, and the close dropped its target (seed 3000044). |
 | A seal needs only the reported short replicas | An append left out a member whose report was late, and a truncate made its replica current (seed 3000034). The seal now awaits it. |
 | The count of returning volumes could stay as it was | A report that began before a starting server had replayed the failure, and ended after the promotion, was never counted (seed 3002153). |

@@ -21,6 +21,9 @@ final class RecordFormatChecker {
     private static boolean hasVersion5Field(EditRecord record) {
         NamespaceEdit edit = record.getNamespace();
         return record.getFeatureVersion() >= FeatureVersion.V5
+                || record.getRoster().hasHolderDigests()
+                || record.getRoster().getCopyTargets().getOrderedList().stream()
+                        .anyMatch(target -> target.getHolderDigest() != 0)
                 || edit.getCommitObject().getInheritsAccess()
                 || edit.getCommitObject().getRemovedPermission() != 0
                 || edit.getFinishRecovery().getLossAccepted()

@@ -27,6 +27,7 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaWriter;
 
 /** Beside unreported nodes, repair makes exactly the copies that the disks lack (P3, P5). */
@@ -38,7 +39,7 @@ class HolderDigestTest {
         return LongStream.range(0, Long.getLong("digest.seeds", 12));
     }
 
-    /** After a random history, every server restarts without two nodes. Then another node is lost or drained. */
+    /** After a random history, every server restarts without two nodes. Then another node is drained, or lost before or after its report. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void copiesExactlyTheMissingReplicas(long seed) throws IOException {
@@ -48,7 +49,7 @@ class HolderDigestTest {
         for (int index = 0; index < 12; index++) {
             replicationsByBlockId.put(cluster.writeFile("/file-" + index, 3), 3);
         }
-        for (int step = 0; step < 5; step++) {
+        for (int step = 0; step < 8; step++) {
             runRandomStep(cluster, random, replicationsByBlockId);
         }
         cluster.runSeconds(20);
@@ -70,6 +71,9 @@ class HolderDigestTest {
         for (SimulatedNode node : absentNodes) {
             cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, node);
             node.crash();
+        }
+        if (!drains && random.nextBoolean()) {
+            leavingNode.crash();
         }
         restartServers(cluster);
         cluster.orders.clear();
@@ -399,11 +403,11 @@ class HolderDigestTest {
         return standby;
     }
 
-    private static void runRandomStep(
-            ScriptedCluster cluster, Random random, Map<Long, Integer> replicationsByBlockId) {
-        switch (random.nextInt(4)) {
+    private static void runRandomStep(ScriptedCluster cluster, Random random, Map<Long, Integer> replicationsByBlockId)
+            throws IOException {
+        SimulatedNode node = cluster.getStorageNode(random.nextInt(NODE_COUNT));
+        switch (random.nextInt(9)) {
             case 0 -> {
-                SimulatedNode node = cluster.getStorageNode(random.nextInt(NODE_COUNT));
                 cluster.killAndDeclareLost(node);
                 cluster.runSeconds(random.nextInt(3));
                 cluster.nodes.startNode(node);
@@ -417,6 +421,37 @@ class HolderDigestTest {
                 }
             }
             case 2 -> cluster.failOver();
+            case 3 -> {
+                node.crash();
+                node.getDisk().erase();
+                cluster.nodes.formatVolumes(node);
+                cluster.nodes.startNode(node);
+                cluster.runSeconds(10);
+            }
+            case 4 -> {
+                for (long blockId : replicationsByBlockId.keySet()) {
+                    Replica replica = cluster.getStore(node).findReplica(blockId);
+                    if (replica != null && cluster.findHolders(blockId).size() > 1) {
+                        cluster.getStore(node).deleteReplicaDurably(blockId, replica.generationStamp());
+                    }
+                }
+                cluster.runSeconds(10);
+            }
+            case 5 -> {
+                node.getDisk().failOperations(SimulatedCluster.VOLUMES.getFirst());
+                cluster.runSeconds(random.nextInt(10));
+                node.getDisk().clearFaults();
+                cluster.runSeconds(20);
+            }
+            case 6 -> {
+                node.crash();
+                restartServers(cluster);
+                cluster.killAndDeclareLost(node);
+                cluster.simulation.runFor(Duration.ofMillis(random.nextInt(100)));
+                restartServers(cluster);
+                cluster.nodes.startNode(node);
+            }
+            case 7 -> cluster.call(new ClientRequest.Truncate("/file-" + random.nextInt(12), 1000, "other"));
             default -> restartServers(cluster);
         }
         cluster.runSeconds(random.nextInt(1, 4));
