@@ -55,6 +55,9 @@ public final class FeatureVersion {
     /** The retained bytes include the replicas that only snapshots need, and a retained block keeps no others. */
     public static final int SAVED_REPLICAS = V5;
 
+    /** A record that frees rows counts each block, copy and extended attribute that a step visits. */
+    public static final int RECLAIM_ROW_COSTS = V5;
+
     /** The journal's marks name the current directory of each journal node and metadata server. */
     public static final int DIRECTORY_IDS = V5;
 
