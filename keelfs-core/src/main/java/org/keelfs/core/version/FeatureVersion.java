@@ -43,6 +43,9 @@ public final class FeatureVersion {
     /** S3 copies an ACL to new directories, recognizes implicit ones by values instead of ids, and can make a replaced file private. */
     public static final int S3_INHERITED_ACCESS = V5;
 
+    /** The journal records retried and conditional S3 requests by their invocation ids. */
+    public static final int S3_INVOCATIONS = V5;
+
     /** A watch stores for how much serving time it has had no reader. */
     public static final int WATCH_IDLE_TIMES = V5;
 

@@ -66,7 +66,7 @@ interface EditTargets {
             // These change only unlinked inodes, unused ownerships, blocks in no file, the retry cache and partial
             // opens.
             case RECLAIM, RELEASE_OWNERSHIPS, RESERVE_BLOCK, RELEASE_BLOCK, FENCE_CALL, PARTIAL_OPEN -> {}
-            case ISSUE_TOKEN, RENEW_TOKEN, REMOVE_TOKENS, UPDATE_WATCHES, SET_SCHEDULE -> {}
+            case ISSUE_TOKEN, RENEW_TOKEN, REMOVE_TOKENS, UPDATE_WATCHES, SET_SCHEDULE, INVOCATION -> {}
             case FORMAT, REPLACE_BLOCK, CHANGE_NOT_SET -> onUnnamedChange();
         }
     }

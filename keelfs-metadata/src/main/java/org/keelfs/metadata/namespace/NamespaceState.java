@@ -54,6 +54,7 @@ public final class NamespaceState implements DurableState {
     private final ImplicitDirectories implicitDirectories;
     private final ObjectEdits objectEdits;
     private final S3Registry s3Registry;
+    private final InvocationTable invocations;
     private final StampCounter stamps;
     private final ScheduleTable schedules;
     private final ChangeFeed changeFeed;
@@ -86,6 +87,7 @@ public final class NamespaceState implements DurableState {
         objectEdits =
                 new ObjectEdits(tree, fileBlocks, acls, ownerships, treeEdits, storedObjects, implicitDirectories);
         s3Registry = new S3Registry(memory);
+        invocations = new InvocationTable(memory);
         stamps = blocks.getStampCounter();
         schedules = new ScheduleTable(undoLog);
         changeFeed = new ChangeFeed(memory, undoLog);
@@ -183,6 +185,7 @@ public final class NamespaceState implements DurableState {
         tables.add(s3Registry.getTable());
         tables.addAll(snapshots.getTables());
         tables.addAll(changeFeed.getTables());
+        tables.addAll(invocations.getTables());
         return tables;
     }
 
@@ -272,6 +275,10 @@ public final class NamespaceState implements DurableState {
 
     public ImplicitDirectories getImplicitDirectories() {
         return implicitDirectories;
+    }
+
+    public InvocationTable getInvocations() {
+        return invocations;
     }
 
     public S3Registry getS3Registry() {
@@ -391,8 +398,12 @@ public final class NamespaceState implements DurableState {
             case START_UPLOAD -> objectEdits.startUpload(edit.getStartUpload(), timeMillis);
             case COMMIT_OBJECT -> {
                 objectEdits.commitObject(edit.getCommitObject(), timeMillis);
+                if (edit.getCommitObject().hasInvocation()) {
+                    invocations.apply(edit.getCommitObject().getInvocation());
+                }
                 value = timeMillis;
             }
+            case INVOCATION -> invocations.apply(edit.getInvocation());
             case COMPACT_OBJECT -> objectEdits.compactObject(edit.getCompactObject(), timeMillis);
             case POSTPONE_COMPACTION -> objectEdits.postponeCompaction(edit.getPostponeCompaction());
             case MARK_DIRECTORY -> objectEdits.markDirectory(edit.getMarkDirectory());

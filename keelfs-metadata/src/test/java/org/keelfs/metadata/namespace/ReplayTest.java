@@ -191,7 +191,14 @@ class ReplayTest extends NamespaceFixture {
             runCompactionCalls(path);
         }
         BlockVersion last = findLastBlock(path);
-        submit(random.nextInt(10) == 0 ? createRetry(createContext()) : createContext(), drawChange(path, last));
+        CallContext context = random.nextInt(10) == 0 ? createRetry(createContext()) : createContext();
+        ClientRequest<?> change = drawChange(path, last);
+        // The two calls of a pipeline's recovery are rarely drawn for the same block.
+        if (submit(context, change).getNow(null) instanceof LocatedBlock issued
+                && change instanceof UpdateBlockForPipeline(String _, BlockVersion block)
+                && random.nextBoolean()) {
+            submit(new UpdatePipeline(WRITER, block, withLength(issued.block(), block.length()), List.of("1", "4")));
+        }
         if (random.nextInt(10) == 0) {
             // Each open of libhdfs3, which sends no retry count, is journaled.
             submit(new CallContext(user, 3, random.nextInt(4), 0, -1, "host-1"), new GetBlockLocations(path, 0, 1));
@@ -228,6 +235,10 @@ class ReplayTest extends NamespaceFixture {
         submit(new ClientRequest.StartUpload(
                 StartUploadRequest.newBuilder().setName(upload).build()));
         CommitObjectRequest.Builder commit = CommitObjectRequest.newBuilder().setName(name);
+        commit.getInvocationBuilder().setId("invocation").setAttempt(1 + records.size() / 100);
+        if (records.size() % 4 == 0) {
+            commit.getConditionBuilder().setIfAbsent(true);
+        }
         if (simulation.awaitResult(submit(new ClientRequest.CheckUpload(commit.build()))) instanceof UploadTarget target
                 && !target.getStagingDirectory().isEmpty()) {
             String temporaryPath = target.getStagingDirectory() + "/t" + records.size();

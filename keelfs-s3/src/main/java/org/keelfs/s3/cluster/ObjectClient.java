@@ -43,6 +43,7 @@ import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.CompactionJob;
 import org.keelfs.metadata.s3.proto.CredentialRequest;
 import org.keelfs.metadata.s3.proto.DeleteObjectRequest;
+import org.keelfs.metadata.s3.proto.Invocation;
 import org.keelfs.metadata.s3.proto.ListObjectsRequest;
 import org.keelfs.metadata.s3.proto.ListUploadsRequest;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
@@ -66,6 +67,9 @@ public final class ObjectClient {
 
     private static final FsPermission PRIVATE = new FsPermission((short) 0600);
     private static final int BUFFER_BYTES = 64 << 10;
+
+    /** No file has this id. */
+    private static final long ABSENT_FILE_ID = -1;
 
     /** One version of an object. {@code blocks} has the requested range, and is null if that holds no byte. */
     public record Version(ObjectStatus status, @Nullable LocatedBlocks blocks) {}
@@ -201,32 +205,48 @@ public final class ObjectClient {
      * Deletes by file id. A call can outlive its request in a hung router, and must not remove what the client uploads after
      * it has repeated that request.
      */
-    public void deleteObject(ObjectName name, ObjectCondition condition, ClientConnection connection)
+    public void deleteObject(
+            ObjectName name, ObjectCondition condition, Invocation invocation, ClientConnection connection)
             throws IOException {
-        OpenObjectRequest lookup =
-                OpenObjectRequest.newBuilder().setName(name).setIdOnly(true).build();
         while (true) {
-            long fileId = 0;
+            long fileId = findFileId(name);
+            // A retry must reach the server even for an absent key, to fence the attempts before it.
+            if (fileId == ABSENT_FILE_ID && invocation.getAttempt() <= 1) {
+                return;
+            }
+            connection.checkOpen();
             try {
-                fileId = openObject(lookup).status().getFileId();
-                connection.checkOpen();
                 var _ = sendRequest(
                         server::deleteObject,
                         DeleteObjectRequest.newBuilder()
                                 .setName(name)
                                 .setCondition(condition)
                                 .setFileId(fileId)
+                                .setInvocation(invocation)
                                 .build());
                 return;
             } catch (S3Exception e) {
-                if (e.getError() == S3Error.NO_SUCH_KEY) {
-                    return;
-                }
-                // The lookup has this error for an open file, and the delete for one that has changed since.
-                if (e.getError() != S3Error.OPERATION_ABORTED || fileId == 0) {
+                // The object has been replaced or opened since the lookup.
+                if (e.getError() != S3Error.OPERATION_ABORTED) {
                     throw e;
                 }
             }
+        }
+    }
+
+    private long findFileId(ObjectName name) throws IOException {
+        try {
+            return openObject(OpenObjectRequest.newBuilder()
+                            .setName(name)
+                            .setIdOnly(true)
+                            .build())
+                    .status()
+                    .getFileId();
+        } catch (S3Exception e) {
+            if (e.getError() != S3Error.NO_SUCH_KEY) {
+                throw e;
+            }
+            return ABSENT_FILE_ID;
         }
     }
 

@@ -36,6 +36,14 @@ public final class ObjectWriter {
         this(client, connection, request, client.getUploadTarget(request));
     }
 
+    /** Like the constructor, but it checks the condition of a retry too, because a long copy cannot report a later refusal. */
+    public static ObjectWriter createCopyWriter(
+            ObjectClient client, ClientConnection connection, CommitObjectRequest request) throws IOException {
+        CommitObjectRequest.Builder check = request.toBuilder();
+        check.getInvocationBuilder().setAttempt(1);
+        return new ObjectWriter(client, connection, request, client.getUploadTarget(check.build()));
+    }
+
     private ObjectWriter(
             ObjectClient client, ClientConnection connection, CommitObjectRequest request, UploadTarget target) {
         this.client = client;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jetty.http.HttpStatus;
+import org.keelfs.metadata.s3.proto.Invocation;
 import org.keelfs.metadata.s3.proto.ObjectCondition;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.s3.cluster.RetryTimeouts;
@@ -29,7 +30,12 @@ final class ObjectDeletes {
     static void deleteObject(Exchange exchange) throws IOException {
         ObjectCondition condition = ObjectHeaders.parseCondition(exchange.request());
         S3Error.NOT_IMPLEMENTED.require(!condition.getIfAbsent(), "A delete does not implement If-None-Match");
-        exchange.client().deleteObject(exchange.getName(), condition, exchange.connection());
+        exchange.client()
+                .deleteObject(
+                        exchange.getName(),
+                        condition,
+                        ObjectHeaders.parseInvocation(exchange.request()),
+                        exchange.connection());
         exchange.response().setStatus(HttpStatus.NO_CONTENT_204);
     }
 
@@ -44,6 +50,7 @@ final class ObjectDeletes {
         }
         boolean quiet = Boolean.parseBoolean(list.fields().get("Quiet"));
         ObjectName.Builder name = exchange.createName("").toBuilder();
+        Invocation invocation = ObjectHeaders.parseInvocation(exchange.request());
         XmlWriter xml = XmlWriter.createResult("DeleteResult");
         try (ResponsePadding padding = new ResponsePadding(exchange.response(), exchange.connection())) {
             for (Map<String, String> object : list.items()) {
@@ -55,7 +62,9 @@ final class ObjectDeletes {
                         .ifPresent(condition::setIfMatch);
                 RetryTimeouts.startShortTimeout();
                 try {
-                    exchange.client().deleteObject(name.setKey(key).build(), condition.build(), exchange.connection());
+                    exchange.client()
+                            .deleteObject(
+                                    name.setKey(key).build(), condition.build(), invocation, exchange.connection());
                     if (!quiet) {
                         xml.beginElement("Deleted").addField("Key", key).endElement();
                     }

@@ -5,10 +5,12 @@ import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.keelfs.metadata.namespace.object.ObjectChanges;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
+import org.keelfs.metadata.s3.proto.Invocation;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
 import org.keelfs.metadata.s3.proto.ObjectCondition;
 import org.keelfs.metadata.s3.proto.ObjectName;
@@ -28,6 +30,8 @@ final class ObjectHeaders {
     private static final int MAX_METADATA_BYTES = 2048;
     private static final int MAX_STORED_BYTES = 8192;
     private static final int MAX_REQUEST_ID_LENGTH = 64;
+    private static final String INVOCATION_ID = "amz-sdk-invocation-id";
+    private static final Pattern ATTEMPT = Pattern.compile("\\battempt=([0-9]{1,9})");
     private static final Pattern DELTA_LOG_ENTRY = Pattern.compile("(^|/)_delta_log/[0-9]{20}\\.json$");
     private static final Pattern HEADER_NAME = Pattern.compile("[-!#$%&'*+.^_`|~0-9a-z]+");
 
@@ -80,6 +84,10 @@ final class ObjectHeaders {
             throws S3Exception {
         CommitObjectRequest.Builder commit =
                 CommitObjectRequest.newBuilder().setName(name).setAttributes(attributes);
+        // A multipart upload can be completed only once.
+        if (name.getUploadId().isEmpty()) {
+            commit.setInvocation(parseInvocation(exchange.request()));
+        }
         ObjectCondition condition = parseCondition(exchange.request());
         if (!condition.equals(ObjectCondition.getDefaultInstance())) {
             String requestId = getRequestId(exchange);
@@ -89,6 +97,16 @@ final class ObjectHeaders {
             }
         }
         return commit.build();
+    }
+
+    /** The result has no id unless the request is an AWS SDK's. */
+    static Invocation parseInvocation(S3Request request) {
+        String id = request.getHeader(INVOCATION_ID);
+        Matcher attempt = ATTEMPT.matcher(request.getHeader("amz-sdk-request"));
+        return Invocation.newBuilder()
+                .setId(id.length() <= MAX_REQUEST_ID_LENGTH ? id : "")
+                .setAttempt(attempt.find() ? Math.max(1, Integer.parseInt(attempt.group(1))) : 1)
+                .build();
     }
 
     /** Returns the condition of a change. */
@@ -153,7 +171,7 @@ final class ObjectHeaders {
      * a Delta log, whose bytes are unique. The writers of a lock file may all send the same bytes.
      */
     private static String getRequestId(Exchange exchange) {
-        String invocationId = exchange.request().getHeader("amz-sdk-invocation-id");
+        String invocationId = exchange.request().getHeader(INVOCATION_ID);
         SignatureChain signatures = exchange.caller().signatures();
         return invocationId.isEmpty()
                         && signatures != null

@@ -44,6 +44,7 @@ final class ObjectWrites {
         CommitObjectRequest commit = CommitObjectRequest.newBuilder()
                 .setName(MultipartUploads.getUploadName(exchange).toBuilder()
                         .setPartNumber(request.getInteger("partNumber", 0, 1, ObjectPaths.MAX_PART_NUMBER)))
+                .setInvocation(ObjectHeaders.parseInvocation(request))
                 .build();
         if (request.findHeader(COPY_SOURCE) != null) {
             copyPart(exchange, commit);
@@ -88,7 +89,7 @@ final class ObjectWrites {
             ObjectAttributes.Builder attributes = replacesHeaders
                     ? ObjectHeaders.parseAttributes(request)
                     : ObjectHeaders.copyAttributes(request, stored);
-            ObjectWriter writer = new ObjectWriter(
+            ObjectWriter writer = ObjectWriter.createCopyWriter(
                     exchange.client(),
                     exchange.connection(),
                     ObjectHeaders.createCommit(exchange, exchange.getName(), attributes).toBuilder()
@@ -116,7 +117,8 @@ final class ObjectWrites {
             String copiedETag = getCopiedETag(exchange, sourceName, source);
             CommitObjectRequest.Builder partCommit = commit.toBuilder().setCopiedEtag(copiedETag);
             partCommit.getAttributesBuilder().setCopiedEtag(copiedETag);
-            ObjectWriter writer = new ObjectWriter(exchange.client(), exchange.connection(), partCommit.build());
+            ObjectWriter writer =
+                    ObjectWriter.createCopyWriter(exchange.client(), exchange.connection(), partCommit.build());
             copyRange(exchange, source, range, writer, writer.getUpload().getChecksumAlgorithm(), "CopyPartResult");
         }
     }
@@ -189,7 +191,7 @@ final class ObjectWrites {
             modificationTime = writer.writeObject(payload);
         }
         XmlWriter xml = XmlWriter.createResult(resultName)
-                .addTime("LastModified", modificationTime)
+                .addTime("LastModified", modificationTime == 0 ? System.currentTimeMillis() : modificationTime)
                 .addETag(payload.getDigests().getEtag());
         ObjectHeaders.addChecksum(xml, payload.getDigests()).sendDocument(exchange.response());
     }

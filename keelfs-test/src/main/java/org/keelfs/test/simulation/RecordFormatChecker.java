@@ -27,6 +27,8 @@ final class RecordFormatChecker {
                 || edit.getCommitObject().getInheritsAccess()
                 || edit.getCommitObject().getRemovedPermission() != 0
                 || edit.getFinishRecovery().getLossAccepted()
+                || edit.getCommitObject().hasInvocation()
+                || edit.hasInvocation()
                 || edit.getMarkDirectory().getHashesValues()
                 || edit.getUpdateWatches().getWatchesList().stream().anyMatch(watch -> watch.getIdleMillis() != 0)
                 || edit.getSetSchedule().getRulesList().stream().anyMatch(rule -> rule.getDoneRangesCount() > 0);

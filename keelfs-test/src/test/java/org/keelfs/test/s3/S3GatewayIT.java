@@ -519,6 +519,35 @@ class S3GatewayIT {
     }
 
     @Test
+    void answersTheRetryOfAConditionalUploadAfterAnotherHasReplacedIt() throws Exception {
+        HttpRequest.Builder upload = createConditionalPut("retried", Duration.ofMinutes(10));
+        assertThat(sendAttempt(upload, "conditional", 1)).isEmpty();
+        var _ = putObject("retried", new byte[] {2});
+
+        assertThat(sendAttempt(upload, "conditional", 2)).isEmpty();
+
+        assertThat(readFile("retried")).containsExactly(2);
+        assertThat(sendAttempt(upload, "other", 2)).contains("PreconditionFailed");
+    }
+
+    @Test
+    void refusesAnAttemptThatArrivesAfterItsRetry() throws Exception {
+        HttpRequest.Builder upload =
+                HttpRequest.newBuilder(presignPut("delayed")).PUT(HttpRequest.BodyPublishers.ofString("text"));
+        HttpRequest.Builder delete = HttpRequest.newBuilder(
+                        presignVersion2("DELETE", "delayed", Instant.now().plusSeconds(600)))
+                .DELETE();
+        assertThat(sendAttempt(delete, "delete", 2)).isEmpty();
+        assertThat(sendAttempt(upload, "upload", 2)).isEmpty();
+        var _ = putObject("delayed", new byte[] {2});
+
+        assertThat(sendAttempt(upload, "upload", 1)).contains("superseded");
+        assertThat(sendAttempt(delete, "delete", 1)).contains("superseded");
+
+        assertThat(readFile("delayed")).containsExactly(2);
+    }
+
+    @Test
     void refusesWhatItDoesNotImplement() {
         var _ = putObject("refused/file", new byte[1]);
         RequestBody body = RequestBody.fromString("new");
@@ -967,6 +996,13 @@ class S3GatewayIT {
         return endpoint.resolve(
                 "/data/" + key + "?AWSAccessKeyId=" + credentials.accessKeyId() + "&Expires=" + expiry.getEpochSecond()
                         + "&Signature=" + URLEncoder.encode(Base64.getEncoder().encodeToString(signature), UTF_8));
+    }
+
+    /** Sends {@code request} with the headers by which an AWS SDK identifies an attempt. */
+    private static String sendAttempt(HttpRequest.Builder request, String invocationId, int attempt) throws Exception {
+        return sendRequest(request.copy()
+                .header("amz-sdk-invocation-id", invocationId)
+                .header("amz-sdk-request", "ttl=20270101T000000Z; attempt=" + attempt + "; max=5"));
     }
 
     private static String sendPut(URI url) throws Exception {

@@ -75,6 +75,7 @@ public final class ObjectChanges {
     private final EditWriter edits;
     private final NewPaths newPaths;
     private final ObjectPaths paths;
+    private final Invocations invocations;
     private final StagedFiles stagedFiles;
     private final int maxBlockCount;
     private final long compactionDelayMillis;
@@ -89,6 +90,7 @@ public final class ObjectChanges {
         edits = support.edits();
         newPaths = new NewPaths(support);
         paths = new ObjectPaths(support);
+        invocations = new Invocations(support);
         maxBlockCount = support.configuration().get(NamespaceSettings.MAX_BLOCKS_PER_FILE);
         compactionDelayMillis =
                 support.configuration().get(CompactionSettings.DELAY).toMillis();
@@ -100,8 +102,10 @@ public final class ObjectChanges {
         CommitObjectRequest request = check.request();
         ObjectName name = request.getName();
         ResolvedPath path = resolveKey(user, name, request.getAttributes());
-        checkCondition(request, path.getInode());
-        checkCopiedVersion(request, path.getInode());
+        if (!invocations.isRetry(user, request)) {
+            checkCondition(request, path.getInode());
+            checkCopiedVersion(request, path.getInode());
+        }
         UploadTarget.Builder target =
                 UploadTarget.newBuilder().setAcceptsOpenSource(edits.isAtLeast(FeatureVersion.V5));
         if (!name.getUploadId().isEmpty()) {
@@ -175,14 +179,18 @@ public final class ObjectChanges {
         }
     }
 
-    /** Returns null while the call is held. */
+    /** Returns the time of the change, or 0 if it has none. Returns null while the call is held. */
     public @Nullable Long commitObject(Call call, CommitObject commit) throws ClientException {
         User user = call.getUser();
         CommitObjectRequest request = commit.request();
         ObjectName name = request.getName();
         ResolvedPath path = resolveKey(user, name, request.getAttributes());
-        checkCondition(request, path.getInode());
-        checkCopiedVersion(request, path.getInode());
+        invocations.fenceEarlierAttempts(user, name, request.getInvocation());
+        boolean hasCommitted = request.getSourceFileIdsCount() == 1 && invocations.hasCommitted(user, request);
+        if (!hasCommitted) {
+            checkCondition(request, path.getInode());
+            checkCopiedVersion(request, path.getInode());
+        }
         boolean isDirectory = name.getKey().endsWith("/");
         checkKey(
                 name,
@@ -196,8 +204,14 @@ public final class ObjectChanges {
             }
         }
         NamespaceEdit.Builder edit = NamespaceEdit.newBuilder();
-        if (!isDirectory) {
+        if (hasCommitted) {
+            int stagingDirectory = paths.findStagingDirectory(user, name.getDirectory());
+            edit.getDeleteBuilder()
+                    .setInode(resolveSources(user, request.getSourceFileIdsList(), stagingDirectory)
+                            .getInt(0));
+        } else if (!isDirectory) {
             edit.setCommitObject(planFile(user, request, path));
+            invocations.recordCommit(user, request, edit.getCommitObjectBuilder());
             if (name.getPartNumber() != 0) {
                 UploadExpirer.resetAge(
                         inodes, edits, edit.getCommitObject().getPath().getParent());
@@ -222,6 +236,7 @@ public final class ObjectChanges {
             edit.getDeleteBuilder().setInode(upload);
         } else {
             ObjectPaths.checkDeletable(name);
+            invocations.fenceEarlierAttempts(user, name, delete.request().getInvocation());
             int inode = paths.findInode(user, name.getDirectory(), name.getKey());
             if (!paths.isObject(inode)) {
                 return Done.INSTANCE;
