@@ -23,7 +23,7 @@ it expects exactly the missing copies within 10 s, beside two unreported nodes.
 A server cannot know a file that no node has reported. These count only from the digest that adds their node, one replica at a time:
 
 - one that a fault takes from the trash, or brings back on an old disk;
-- the second file of a block, if the volume of the listed one fails in the 5 s before the node removes it (seed 3001230).
+- the second file of a block, if the listed one or its volume fails in the 5 s before the node removes it (seeds 3001230 and 3100872).
 
 A replica that passes a second verification counts once that report has arrived.
 

@@ -25,6 +25,8 @@ import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.server.MetadataState;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaState;
 
 /**
  * Compares repair with the disks in both directions. No block that has its target is copied (P3), and each committed holder digest names
@@ -169,13 +171,15 @@ final class RepairChecker {
         return injectedKeys.contains(new Key(node, blockId)) || unlistedKeys.contains(new Key(node, blockId));
     }
 
-    /** The volume of the listed file has left service before the node could move the other file to the trash. */
+    /** The listed file has turned corrupt, or its volume has left service, before the node could move the other file to the trash. */
     private void noteUnlistedFile(SimulatedNode node, long blockId) {
         SimulatedCluster.StorageProcess process =
                 disks.getReplicas(node, blockId).size() > 1 ? cluster.findStorageProcess(node) : null;
-        if (process != null
-                && process.store().findReplica(blockId) == null
-                && process.store().getDuplicatedBlockIds().contains(blockId)) {
+        if (process == null || !process.store().getDuplicatedBlockIds().contains(blockId)) {
+            return;
+        }
+        Replica listed = process.store().findReplica(blockId);
+        if (listed == null || listed.state() == ReplicaState.CORRUPT) {
             unlistedKeys.add(new Key(node, blockId));
         }
     }
