@@ -91,12 +91,13 @@ public final class ReaderTracker implements ClientService {
     }
 
     private void submitLocations(CallContext context, GetBlockLocations request, Reply<LocatedBlocks> reply) {
+        long earlierStatusCount = lengths.getStatusCount();
         delegate.submit(
                 context,
                 request.withPurpose(Purpose.WHOLE_READ),
                 new CheckedReply<>(
                         reply,
-                        located -> checkLocations(context, request, located),
+                        located -> checkLocations(context, request, located, earlierStatusCount),
                         error -> handleFailure(context, request, reply, error)));
     }
 
@@ -111,10 +112,11 @@ public final class ReaderTracker implements ClientService {
         }
     }
 
-    private LocatedBlocks checkLocations(CallContext context, GetBlockLocations request, LocatedBlocks located)
+    private LocatedBlocks checkLocations(
+            CallContext context, GetBlockLocations request, LocatedBlocks located, long earlierStatusCount)
             throws ClientException {
         try {
-            lengths.checkRead(context.profile(), ReaderKey.of(context, request.path()), request, located);
+            lengths.checkRead(context, request, located, earlierStatusCount);
             // Go 2.8 would ask a storage node for the last block's length. That replica can have bytes that a
             // truncate has cut off, or be unable to answer after a restart.
             return context.profile() == ClientProfile.GO && located.underConstruction()

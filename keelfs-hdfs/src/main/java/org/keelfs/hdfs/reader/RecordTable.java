@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.namespace.location.ReaderKey;
@@ -58,7 +59,12 @@ final class RecordTable {
 
     /** Returns the removed record, or null. */
     long @Nullable [] removeRecord(ReaderKey key) {
-        return getStripe(key).removeRecord(key);
+        return findAndRemoveIf(key, _ -> true);
+    }
+
+    /** Returns the record, or null, and removes it if it satisfies {@code condition}. */
+    long @Nullable [] findAndRemoveIf(ReaderKey key, Predicate<long[]> condition) {
+        return getStripe(key).findAndRemoveIf(key, condition);
     }
 
     private Stripe getStripe(ReaderKey key) {
@@ -109,9 +115,9 @@ final class RecordTable {
             }
         }
 
-        synchronized long @Nullable [] removeRecord(ReaderKey key) {
+        synchronized long @Nullable [] findAndRemoveIf(ReaderKey key, Predicate<long[]> condition) {
             long[] record = findRecord(key);
-            if (record != null) {
+            if (record != null && condition.test(record)) {
                 freeRows.push(rowsByHash.remove(hashKey(key)));
             }
             return record;

@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
@@ -19,7 +22,7 @@ import org.keelfs.metadata.namespace.location.ReaderLocations;
  * that the client would read with another file's length. Thread-safe.
  */
 final class ReportedLengths {
-    /** The statuses that are kept for each of the two libraries. Together they take at most about 160 MB (I14). */
+    /** The statuses that are kept for each of the two libraries. Together they take at most about 175 MB (I14). */
     static final int MAX_STATUS_COUNT = 1 << 20;
 
     private static final int MAX_END_COUNT = 8;
@@ -46,20 +49,21 @@ final class ReportedLengths {
      *
      * @param ends the newest distinct ends
      * @param minEarlierLength the shortest length among the files before {@code fileId}
+     * @param number the {@link #getStatusCount} that includes the last of these statuses
      */
-    private record RustStatus(long fileId, long length, List<FileEnd> ends, long minEarlierLength) {
-        static final int HEADER_WORD_COUNT = 3;
+    private record RustStatus(long fileId, long length, List<FileEnd> ends, long minEarlierLength, long number) {
+        static final int HEADER_WORD_COUNT = 4;
 
         static RustStatus decodeWords(long[] words) {
             List<FileEnd> ends = new ArrayList<>(1);
             for (int index = HEADER_WORD_COUNT; index < words.length; index += FileEnd.WORD_COUNT) {
                 ends.add(new FileEnd(words[index], words[index + 1]));
             }
-            return new RustStatus(words[0], words[1], ends, words[2]);
+            return new RustStatus(words[0], words[1], ends, words[2], words[3]);
         }
 
         long[] encodeWords() {
-            LongArrayList words = LongArrayList.of(fileId, length, minEarlierLength);
+            LongArrayList words = LongArrayList.of(fileId, length, minEarlierLength, number);
             for (FileEnd end : ends) {
                 words.add(end.blockId);
                 words.add(end.truncateMarker);
@@ -69,6 +73,7 @@ final class ReportedLengths {
 
         RustStatus mergeLater(RustStatus later) {
             long minLength = Math.min(minEarlierLength, later.minEarlierLength);
+            long maxNumber = Math.max(number, later.number);
             return later.fileId == fileId
                     ? new RustStatus(
                             fileId,
@@ -77,8 +82,9 @@ final class ReportedLengths {
                                     .distinct()
                                     .limit(MAX_END_COUNT)
                                     .toList(),
-                            minLength)
-                    : new RustStatus(later.fileId, later.length, later.ends, Math.min(length, minLength));
+                            minLength,
+                            maxNumber)
+                    : new RustStatus(later.fileId, later.length, later.ends, Math.min(length, minLength), maxNumber);
         }
     }
 
@@ -89,6 +95,17 @@ final class ReportedLengths {
     private final RecordTable rustStatuses =
             new RecordTable(MAX_STATUS_COUNT, RustStatus.HEADER_WORD_COUNT + FileEnd.WORD_COUNT, evictedRustStatuses);
 
+    /** The status against which each recent read of Rust was checked, for a router's repeat of that call. */
+    private final RecordTable usedRustStatuses =
+            new RecordTable(ReaderKey.MAX_ENTRY_COUNT, RustStatus.HEADER_WORD_COUNT + FileEnd.WORD_COUNT);
+
+    private final AtomicLong statusCount = new AtomicLong();
+
+    /** Returns the number of statuses that Rust clients have been sent. */
+    long getStatusCount() {
+        return statusCount.get();
+    }
+
     void recordStatus(ClientProfile profile, ReaderKey key, FileStatus status) {
         if (profile == ClientProfile.GO) {
             goStatuses.putRecord(
@@ -96,7 +113,12 @@ final class ReportedLengths {
         } else {
             rustStatuses.mergeRecord(
                     key,
-                    new RustStatus(status.fileId(), status.length(), List.of(FileEnd.of(status)), Long.MAX_VALUE)
+                    new RustStatus(
+                                    status.fileId(),
+                                    status.length(),
+                                    List.of(FileEnd.of(status)),
+                                    Long.MAX_VALUE,
+                                    statusCount.incrementAndGet())
                             .encodeWords(),
                     (earlier, later) -> RustStatus.decodeWords(earlier)
                             .mergeLater(RustStatus.decodeWords(later))
@@ -118,13 +140,18 @@ final class ReportedLengths {
         evictedRustStatuses.clearEviction(key);
     }
 
-    /** Fails if the client would read {@code located} with the length of another file. */
-    void checkRead(ClientProfile profile, ReaderKey key, GetBlockLocations request, LocatedBlocks located)
+    /**
+     * Fails if the client would read {@code located} with the length of another file.
+     *
+     * @param earlierStatusCount the {@link #getStatusCount} when {@code request} arrived
+     */
+    void checkRead(CallContext context, GetBlockLocations request, LocatedBlocks located, long earlierStatusCount)
             throws ClientException {
-        if (profile == ClientProfile.GO) {
+        ReaderKey key = ReaderKey.of(context, request.path());
+        if (context.profile() == ClientProfile.GO) {
             checkGoRead(key, request, located);
         } else {
-            checkRustRead(key, request, located);
+            checkRustRead(key, takeRustStatus(key, context.callId(), earlierStatusCount), request, located);
         }
     }
 
@@ -139,15 +166,15 @@ final class ReportedLengths {
     }
 
     /** Rust's request has no length. deltalake gets a status at the open and another at each read, but uses the first. */
-    private void checkRustRead(ReaderKey key, GetBlockLocations request, LocatedBlocks located) throws ClientException {
-        long[] words = rustStatuses.removeRecord(key);
+    private void checkRustRead(
+            ReaderKey key, @Nullable RustStatus status, GetBlockLocations request, LocatedBlocks located)
+            throws ClientException {
         if (evictedRustStatuses.clearEviction(key)) {
             throw new ClientException(
                     ErrorKind.IO,
                     "File " + request.path() + " may have changed since this client fetched its status, "
                             + "of which the server has no record any more; open it again");
         }
-        RustStatus status = words == null ? null : RustStatus.decodeWords(words);
         if (status != null
                 && (status.minEarlierLength() < located.fileLength()
                         || (status.length() < located.fileLength()
@@ -155,6 +182,21 @@ final class ReportedLengths {
                         || (status.fileId() != located.fileId() && status.length() != located.fileLength()))) {
             throw ReaderLocations.createChangedError(request);
         }
+    }
+
+    /** Returns what a call must be checked against. A status that was sent after the call's arrival stays, for its own reader. */
+    private @Nullable RustStatus takeRustStatus(ReaderKey key, int callId, long earlierStatusCount) {
+        ReaderKey callKey = new ReaderKey(key.client(), HashCommon.murmurHash3(key.path()) + callId);
+        long[] words = usedRustStatuses.findRecord(callKey);
+        if (words == null) {
+            words = rustStatuses.findAndRemoveIf(
+                    key, stored -> RustStatus.decodeWords(stored).number() <= earlierStatusCount);
+            if (words == null) {
+                return null;
+            }
+            usedRustStatuses.putRecord(callKey, words);
+        }
+        return RustStatus.decodeWords(words);
     }
 
     /** A Go client can have several readers of one path, each with its own file and length. */

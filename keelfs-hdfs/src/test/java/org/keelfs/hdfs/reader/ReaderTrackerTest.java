@@ -47,6 +47,10 @@ final class ReaderTrackerTest {
     private long fileLength = 10_000;
     private boolean openBlockLengthUnknown;
     private boolean underConstruction;
+    private int nextCallId;
+
+    /** Runs between the arrival of the next call and its reply. */
+    private Runnable concurrentAction = () -> {};
 
     @ParameterizedTest
     @ValueSource(longs = {0, 9000, 30_000})
@@ -96,6 +100,28 @@ final class ReaderTrackerTest {
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
 
         fetchStatus(RUST);
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void keepsAStatusThatRustGotDuringAnEarlierRead() {
+        fetchStatus(RUST);
+        concurrentAction = () -> fetchStatus(RUST);
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+        replaceFile(30_000);
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
+    void checksARepeatOfRustsCallLikeItsFirstAttempt() {
+        fetchStatus(RUST);
+        replaceFile(30_000);
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+
+        nextCallId--;
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
     }
 
@@ -433,7 +459,15 @@ final class ReaderTrackerTest {
     /** Returns the result or the error. */
     private <R> Object submitRequest(CallContext client, ClientRequest<R> request) {
         List<Object> outcomes = new ArrayList<>();
-        tracker.submit(client, request, new Reply<>() {
+        CallContext call = new CallContext(
+                        client.user(),
+                        client.clientIdHigh(),
+                        client.clientIdLow(),
+                        nextCallId++,
+                        client.retryCount(),
+                        "")
+                .withProfile(client.profile());
+        tracker.submit(call, request, new Reply<>() {
             @Override
             public void succeed(R result) {
                 outcomes.add(result);
@@ -453,6 +487,9 @@ final class ReaderTrackerTest {
             @SuppressWarnings("unchecked")
             public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
                 submittedRequests.add(request);
+                Runnable action = concurrentAction;
+                concurrentAction = () -> {};
+                action.run();
                 boolean needsLength = (request instanceof GetFileInfo info && info.needOpenBlock())
                         || (request instanceof GetBlockLocations locations
                                 && locations.purpose() == GetBlockLocations.Purpose.WHOLE_READ);

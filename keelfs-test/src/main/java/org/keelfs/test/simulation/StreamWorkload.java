@@ -4,8 +4,11 @@ import static org.keelfs.metadata.namespace.PartialOpenTable.SEVERAL_VERSIONS;
 import static org.keelfs.test.simulation.Futures.DONE;
 import static org.keelfs.test.simulation.Violations.check;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.reader.ReaderTracker;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientProfile;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.namespace.PartialOpenTable;
 import org.keelfs.metadata.namespace.location.ReaderKey;
 import org.keelfs.metadata.server.MetadataServer;
@@ -40,12 +45,15 @@ final class StreamWorkload {
     /** Above the ids of the other workloads' clients. */
     private static final long FIRST_CLIENT_ID = 1000;
 
-    /** A Go or Rust reader that has a file's status from {@code frontEnd}, and no locations yet. */
+    /** The front end that a call of Rust has reached, and how many requests for the locations of its path had arrived before. */
+    private record Arrival(ReaderTracker frontEnd, int earlierReadCount) {}
+
+    /** A Go or Rust reader that has a file's status, and no locations yet. {@code arrival} is null for Go. */
     private record StatusRead(
             ClusterClient client,
             String path,
             FileStatus status,
-            @Nullable ClientService frontEnd) {}
+            @Nullable Arrival arrival) {}
 
     private final ReferenceState reference;
     private final RandomGenerator random;
@@ -55,8 +63,7 @@ final class StreamWorkload {
     private final List<StreamModel> streams = new ArrayList<>();
     private final Map<Long, StatusRead> statusReadsByClientId = new HashMap<>();
 
-    /** The front end that has received the last attempt. */
-    private @Nullable ClientService lastFrontEnd;
+    private final Map<ClientRequest<?>, Arrival> arrivalsByRequest = new IdentityHashMap<>();
 
     StreamWorkload(SimulatedCluster cluster, ReferenceState reference, List<String> paths) {
         this.reference = reference;
@@ -82,8 +89,8 @@ final class StreamWorkload {
     }
 
     private ClientService getFrontEnd(MetadataServer server) {
-        lastFrontEnd = frontEndsByServer.computeIfAbsent(server, _ -> new ReaderTracker(server.getClientService()));
-        return lastFrontEnd;
+        return frontEndsByServer.computeIfAbsent(
+                server, _ -> new ObservedFrontEnd(new ReaderTracker(server.getClientService())));
     }
 
     private CompletableFuture<?> advanceStream(StreamModel stream) {
@@ -131,9 +138,11 @@ final class StreamWorkload {
     }
 
     private CompletableFuture<?> fetchStatus(ClusterClient client, String path) {
-        return client.sendAttempt(new GetFileInfo(path, false, false), client.allocateCallId(), 0, 0)
+        GetFileInfo request = new GetFileInfo(path, false, false);
+        return client.sendAttempt(request, client.allocateCallId(), 0, 0)
                 .thenAccept(result -> result.ifPresent(status -> statusReadsByClientId.put(
-                        client.getClientId(), new StatusRead(client, path, status, lastFrontEnd))));
+                        client.getClientId(),
+                        new StatusRead(client, path, status, arrivalsByRequest.remove(request)))));
     }
 
     /** Go and Rust read the status's length, so the file must have it, or have only grown since. */
@@ -141,23 +150,41 @@ final class StreamWorkload {
         ClusterClient client = read.client();
         long length = read.status().length();
         boolean go = client.getProfile() == ClientProfile.GO;
-        return client.sendAttempt(
-                        new GetBlockLocations(read.path(), 0, go ? length : Long.MAX_VALUE),
-                        client.allocateCallId(),
-                        0,
-                        0)
+        GetBlockLocations request = new GetBlockLocations(read.path(), 0, go ? length : Long.MAX_VALUE);
+        return client.sendAttempt(request, client.allocateCallId(), 0, 0)
                 .thenAccept(located -> check(
                         located.fileLength() <= length
                                 || length == 0
                                 || (located.fileId() == read.status().fileId()
                                         && located.truncateMarker()
                                                 == read.status().truncateMarker())
-                                // Only the server that sent Rust its status knows that length.
-                                || (!go && !Objects.equals(read.frontEnd(), lastFrontEnd)),
+                                // Only the server that sent Rust its status knows that length, and a
+                                // request of another thread that arrives in between passes for this one.
+                                || (!go && !Objects.equals(read.arrival(), arrivalsByRequest.remove(request))),
                         "mixed read: %s reads %d bytes of %s, whose status was %s",
                         client.getProfile(),
                         length,
                         located,
                         read.status()));
+    }
+
+    /** Records the arrivals of Rust's calls. */
+    private final class ObservedFrontEnd implements ClientService {
+        private final ReaderTracker tracker;
+        private final Multiset<String> readPaths = HashMultiset.create();
+
+        ObservedFrontEnd(ReaderTracker tracker) {
+            this.tracker = tracker;
+        }
+
+        @Override
+        public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+            if (context.profile() == ClientProfile.RUST && request instanceof GetFileInfo status) {
+                arrivalsByRequest.put(request, new Arrival(tracker, readPaths.count(status.path())));
+            } else if (context.profile() == ClientProfile.RUST && request instanceof GetBlockLocations read) {
+                arrivalsByRequest.put(request, new Arrival(tracker, readPaths.add(read.path(), 1)));
+            }
+            tracker.submit(context, request, reply);
+        }
     }
 }
