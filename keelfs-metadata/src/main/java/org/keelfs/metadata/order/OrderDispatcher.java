@@ -1,5 +1,7 @@
 package org.keelfs.metadata.order;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -37,6 +39,7 @@ import org.keelfs.metadata.membership.RosterNode;
  * run on a loop of their own, so that their handshakes and system calls delay no client call.
  */
 public final class OrderDispatcher implements OrderSender, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OrderDispatcher.class);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
     /** The last resort for a node that heartbeats but whose disk hangs. A node's silence ends its orders much sooner. */
@@ -50,6 +53,12 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
 
     /** A fence verifies a replica whose length the server does not know, so each timeout doubles its next one, up to 64 minutes. */
     private static final int MAX_FENCE_DOUBLING_COUNT = 5;
+
+    /** A connection with outstanding orders is closed if it delivers nothing in this many checks, while the node's heartbeats arrive. */
+    private static final int MAX_SILENT_CHECK_COUNT = 4;
+
+    /** An order for no node, which every node refuses at once with sequence number 0. No other order has that number. */
+    private static final Order PING = Order.getDefaultInstance();
 
     /** {@code sessionId} is that of the node's latest heartbeat before the order was sent. */
     private record OutstandingOrder(Order order, long deadlineNanos, long sessionId, Consumer<OrderResult> callback) {}
@@ -201,6 +210,8 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         private final Long2ObjectMap<OutstandingOrder> ordersBySequenceNumber = new Long2ObjectLinkedOpenHashMap<>();
 
         private boolean connected;
+        private int silentCheckCount;
+        private long heartbeatSequence;
 
         Channel(int nodeIndex) {
             this.nodeIndex = nodeIndex;
@@ -220,6 +231,11 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             long nowNanos = runtime.getClock().nowNanos();
             if (liveness.isSilent(nodeIndex)) {
                 onClosed("the node is silent");
+                return;
+            }
+            if (checkDropped()) {
+                LOG.warn("The order connection to {} delivers nothing, although its heartbeats arrive", roster.getNode(nodeIndex).name());
+                onClosed("the connection delivers nothing");
                 return;
             }
             // A power loss closes no connection, and safe mode would last for RESTORE_TIMEOUT if the node is back
@@ -243,6 +259,22 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             }
         }
 
+        /** Pings a silent connection, and returns whether it has been dropped, as by a firewall. A pause of either end does not count. */
+        private boolean checkDropped() {
+            NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+            if (!connected
+                    || ordersBySequenceNumber.isEmpty()
+                    || heartbeat == null
+                    || heartbeat.message().getSequence() == heartbeatSequence) {
+                return false;
+            }
+            heartbeatSequence = heartbeat.message().getSequence();
+            if (++silentCheckCount == 2) {
+                connection.send(PING);
+            }
+            return silentCheckCount > MAX_SILENT_CHECK_COUNT;
+        }
+
         @Override
         public void onConnected() {
             connected = true;
@@ -250,6 +282,10 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
 
         @Override
         public void onMessage(OrderResult result) {
+            silentCheckCount = 0;
+            if (result.getSequenceNumber() == PING.getSequenceNumber()) {
+                return;
+            }
             OutstandingOrder order = ordersBySequenceNumber.remove(result.getSequenceNumber());
             if (order == null) {
                 throw new ProtocolViolationException(

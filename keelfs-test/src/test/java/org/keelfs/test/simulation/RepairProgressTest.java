@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.core.order.proto.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -110,6 +111,23 @@ class RepairProgressTest {
         small.runSeconds(30);
         small.assertOrderCounts(1, 0);
         assertThat(small.explainBlock(blockId)).contains("3 of 3");
+    }
+
+    /** A firewall that has forgotten an idle flow drops its packets, while the node's heartbeats go on. */
+    @Test
+    void replacesAnOrderConnectionThatDeliversNothing() throws IOException {
+        ScriptedCluster small = new ScriptedCluster(1, 4, Map.of());
+        long blockId = small.writeFile("/file", 3, 0, 1, 2);
+        small.writeFile("/deleted", 1, 3);
+        small.call(new ClientRequest.Delete("/deleted", false));
+        small.simulation.runUntil(() -> !small.getOrders(Order.KindCase.DELETE).isEmpty());
+        small.runSeconds(1);
+        small.simulation.getNetwork().stallConnections(small.getStorageNode(3), OrderProtocol.PROTOCOL, Duration.ofHours(1));
+
+        small.killAndDeclareLost(small.getStorageNode(0));
+        small.runSeconds(10);
+
+        assertThat(small.findHolders(blockId)).hasSize(3);
     }
 
     @ParameterizedTest
