@@ -224,10 +224,9 @@ public final class BlockTable implements DurableState {
         return pipeline == null ? getStamp(blockId) : pipeline.lastIssuedStamp();
     }
 
-    /** Returns the members of each open block. Thread-safe. */
-    public Stream<int[]> streamPipelines() {
-        return pipelinesBySlot.values().stream()
-                .map(pipeline -> pipeline.memberNodeIndexes().clone());
+    /** Returns the id of each open block. Thread-safe. */
+    public Stream<Long> streamOpenBlockIds() {
+        return pipelinesBySlot.keySet().stream().map(this::getBlockIdAt);
     }
 
     /** Returns the journaled pipeline members of an open block, in order, or none for a closed one. */

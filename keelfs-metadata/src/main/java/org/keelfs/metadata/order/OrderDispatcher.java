@@ -1,7 +1,5 @@
 package org.keelfs.metadata.order;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -31,6 +29,8 @@ import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link OrderSender} of one epoch. It dials a node when it first has an order for it, and never resends: when a
@@ -234,7 +234,9 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
                 return;
             }
             if (checkDropped()) {
-                LOG.warn("The order connection to {} delivers nothing, although its heartbeats arrive", roster.getNode(nodeIndex).name());
+                LOG.warn(
+                        "The order connection to {} delivers nothing, although its heartbeats arrive",
+                        roster.getNode(nodeIndex).name());
                 onClosed("the connection delivers nothing");
                 return;
             }

@@ -2,14 +2,19 @@ package org.keelfs.metadata.server;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.keelfs.core.config.HeartbeatSettings;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.supervision.ProcessControl;
+import org.keelfs.metadata.api.ClientProfile;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.supervision.StorageSupervisor;
+import org.keelfs.metadata.supervision.StorageSupervisor.Pipeline;
 import org.keelfs.metadata.supervision.StorageSupervisor.StorageProcess;
 
 /** Runs the {@link StorageSupervisor} on a thread of its own. It kills only while the server is active and out of safe mode. */
@@ -34,10 +39,24 @@ public record StorageSupervision(MetadataServer server, EventLoop loop, StorageS
             loop.execute(() -> {
                 supervisor.checkProcesses(
                         observing ? listProcesses(state.roster(), liveness) : List.of(),
-                        state.blocks()::streamPipelines,
+                        () -> streamPipelines(state),
                         serving);
                 scheduleCheck();
             });
+        });
+    }
+
+    /** It reads beside the apply thread, so a block that opens or closes meanwhile can be missing. */
+    private static Stream<Pipeline> streamPipelines(MetadataState state) {
+        BlockTable blocks = state.blocks();
+        return blocks.streamOpenBlockIds().mapMulti((blockId, pipelines) -> {
+            Lease lease = state.namespace().getLeases().findLease(blocks.getOwner(blockId));
+            if (lease != null) {
+                pipelines.accept(new Pipeline(
+                        blocks.getMembers(blockId),
+                        Math.max(1, lease.getMinReplicaCount()),
+                        ClientProfile.identifyWriter(lease.getClientName()).canRecoverPipeline()));
+            }
         });
     }
 

@@ -31,12 +31,18 @@ public final class StorageSupervisor {
             long heartbeatSequence,
             int transferCount) {}
 
+    /** An open block's members, the number that its writer needs, and whether that writer can drop a member. */
+    public record Pipeline(int[] members, int minReplicaCount, boolean recoverable) {}
+
     /** How often {@link #checkProcesses} must run. Silence is counted in checks, so a pause of this server is none. */
     public static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     static final Duration PROBE_TIMEOUT = Duration.ofMillis(1200);
     /** How long after a probe's start a standby keeps its result, for a failover just before the active's kill. */
     static final Duration MAX_PROBE_AGE = PROBE_TIMEOUT.plusSeconds(1);
+
+    /** A kill fails a writer that cannot drop a member. Such a writer has no timeout either, so after this long an error serves it better. */
+    static final Duration UNRECOVERABLE_WRITER_TIMEOUT = Duration.ofSeconds(60);
 
     static final Duration RATE_WINDOW = Duration.ofMinutes(1);
     static final int MAX_KILLS_PER_WINDOW = 3;
@@ -75,10 +81,10 @@ public final class StorageSupervisor {
     /**
      * Observes and probes the processes, and kills those that hang.
      *
-     * @param pipelines returns the node indexes of each open block's members
+     * @param pipelines returns the pipeline of each open block
      * @param mayKill false on a standby, which only observes, so that a failover does not restart the detection
      */
-    public void checkProcesses(List<StorageProcess> processes, Supplier<Stream<int[]>> pipelines, boolean mayKill) {
+    public void checkProcesses(List<StorageProcess> processes, Supplier<Stream<Pipeline>> pipelines, boolean mayKill) {
         checkNumber++;
         killCheckNumbers.removeIf(number -> checkNumber - number >= RATE_WINDOW.dividedBy(CHECK_INTERVAL));
         List<Observation> overdue = observeHeartbeats(processes);
@@ -101,7 +107,7 @@ public final class StorageSupervisor {
                         && observation.silentCheckCount
                                 >= overdueCheckCount + process.transferCount() / TRANSFER_COUNT_PER_CHECK
                         && killCheckNumbers.size() < MAX_KILLS_PER_WINDOW
-                        && pipelines.get().noneMatch(members -> dependsOnNode(members, process.nodeIndex()))) {
+                        && pipelines.get().noneMatch(pipeline -> dependsOnNode(pipeline, observation))) {
                     LOG.warn(
                             "Killing the process of {}: it sends no heartbeat, and its kernel accepts connections that it does not serve",
                             process.name());
@@ -133,10 +139,12 @@ public final class StorageSupervisor {
                 .toList();
     }
 
-    /** A pipeline continues with two running members, or with one if it has only two. */
-    private boolean dependsOnNode(int[] members, int nodeIndex) {
-        return Arrays.stream(members).anyMatch(member -> member == nodeIndex)
-                && Arrays.stream(members).filter(this::isRunning).count() < Math.clamp(members.length - 1L, 1, 2);
+    /** Returns whether the pipeline's write can fail if the node is killed. No replacement is assumed to exist. */
+    private boolean dependsOnNode(Pipeline pipeline, Observation node) {
+        return Arrays.stream(pipeline.members()).anyMatch(member -> member == node.process.nodeIndex())
+                && (Arrays.stream(pipeline.members()).filter(this::isRunning).count() < pipeline.minReplicaCount()
+                        || (!pipeline.recoverable()
+                                && node.silentCheckCount < UNRECOVERABLE_WRITER_TIMEOUT.dividedBy(CHECK_INTERVAL)));
     }
 
     private boolean isRunning(int nodeIndex) {

@@ -11,13 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.supervision.ProcessControl;
+import org.keelfs.metadata.supervision.StorageSupervisor.Pipeline;
 import org.keelfs.metadata.supervision.StorageSupervisor.StorageProcess;
 
 class StorageSupervisorTest implements ProcessControl {
     private final StorageSupervisor supervisor = new StorageSupervisor(this, Duration.ofSeconds(1));
     private final long[] heartbeatSequences = new long[9];
     private final Set<Integer> silentNodes = new HashSet<>();
-    private final List<int[]> pipelines = new ArrayList<>();
+    private final List<Pipeline> pipelines = new ArrayList<>();
     private final List<Integer> killedNodes = new ArrayList<>();
     private boolean probeFindsHang = true;
     private boolean active = true;
@@ -25,7 +26,7 @@ class StorageSupervisorTest implements ProcessControl {
 
     @Test
     void killsHungMemberOnceButNotBeforeItsHeartbeatIsOverdue() {
-        pipelines.add(new int[] {4, 5, 6});
+        pipelines.add(new Pipeline(new int[] {4, 5, 6}, 2, true));
         silentNodes.add(4);
 
         runChecks(Duration.ofSeconds(1));
@@ -85,7 +86,7 @@ class StorageSupervisorTest implements ProcessControl {
 
     @Test
     void sparesLastMemberUntilItsBlockIsClosed() {
-        pipelines.add(new int[] {4});
+        pipelines.add(new Pipeline(new int[] {4}, 1, true));
         silentNodes.add(4);
 
         runChecks(Duration.ofSeconds(30));
@@ -93,6 +94,27 @@ class StorageSupervisorTest implements ProcessControl {
         pipelines.clear();
         runChecks(Duration.ofSeconds(1));
 
+        assertThat(killedNodes).containsExactly(4);
+    }
+
+    @Test
+    void sparesAMemberOfAPipelineThatHasOnlyItsMinimumReplicaCount() {
+        pipelines.add(new Pipeline(new int[] {4, 5}, 2, true));
+        silentNodes.add(4);
+
+        runChecks(Duration.ofMinutes(2));
+
+        assertThat(killedNodes).isEmpty();
+    }
+
+    @Test
+    void sparesAMemberOfAWriterThatCannotDropItUntilTheTimeout() {
+        pipelines.add(new Pipeline(new int[] {4, 5, 6}, 2, false));
+        silentNodes.add(4);
+
+        runChecks(StorageSupervisor.UNRECOVERABLE_WRITER_TIMEOUT);
+        assertThat(killedNodes).isEmpty();
+        runChecks(Duration.ofSeconds(1));
         assertThat(killedNodes).containsExactly(4);
     }
 

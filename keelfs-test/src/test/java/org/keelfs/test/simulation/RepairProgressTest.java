@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.core.order.proto.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
@@ -122,7 +122,9 @@ class RepairProgressTest {
         small.call(new ClientRequest.Delete("/deleted", false));
         small.simulation.runUntil(() -> !small.getOrders(Order.KindCase.DELETE).isEmpty());
         small.runSeconds(1);
-        small.simulation.getNetwork().stallConnections(small.getStorageNode(3), OrderProtocol.PROTOCOL, Duration.ofHours(1));
+        small.simulation
+                .getNetwork()
+                .stallConnections(small.getStorageNode(3), OrderProtocol.PROTOCOL, Duration.ofHours(1));
 
         small.killAndDeclareLost(small.getStorageNode(0));
         small.runSeconds(10);
