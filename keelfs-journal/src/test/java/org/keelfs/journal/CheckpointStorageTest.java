@@ -134,6 +134,33 @@ class CheckpointStorageTest {
     }
 
     @Test
+    void repairsItsOwnCheckpointWhileANewerOneCannotBeCopied() throws IOException {
+        writeCheckpoint(1, "a");
+        cluster.runPastTimeouts();
+        cluster.journalMachines.get(0).crash();
+        writeCheckpoint(2, "b");
+        cluster.journalMachines
+                .get(1)
+                .getDisk()
+                .corrupt(cluster.findFiles(1, "b.chunk").getFirst(), 14);
+        cluster.journalMachines
+                .get(2)
+                .getDisk()
+                .corrupt(cluster.findFiles(2, "b.chunk").getFirst(), 14);
+        cluster.startJournalNode(0);
+        cluster.runPastTimeouts();
+
+        cluster.journalMachines
+                .get(0)
+                .getDisk()
+                .corrupt(cluster.findFiles(0, "a.chunk").getFirst(), 14);
+        simulation.runFor(Duration.ofSeconds(10));
+        cluster.journalMachines.subList(1, 3).forEach(machine -> machine.crash());
+
+        assertThat(fetchText("a")).isEqualTo("a");
+    }
+
+    @Test
     void reportsChunkThatNoNodeHas() {
         assertThatThrownBy(() -> fetchText("absent"))
                 .rootCause()

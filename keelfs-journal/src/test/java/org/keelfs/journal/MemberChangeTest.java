@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.core.member.MemberKind.JOURNAL_NODE;
 import static org.keelfs.core.member.MemberKind.SERVER;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,13 +18,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.member.MemberKind;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.client.MemberChanges;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.journal.node.JournalNodeStatus;
+import org.keelfs.journal.node.NodeRestorer;
+import org.keelfs.journal.proto.BackupManifest;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.protocol.NodeProbe;
 import org.keelfs.sim.SimulatedDisk;
@@ -186,6 +191,68 @@ class MemberChangeTest {
         IntStream.range(0, 2).forEach(cluster::startServer);
 
         assertThat(cluster.writeRecords(1)).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void serverThatMissedEveryReplacementFindsTheMembersThroughTheCurrentFile(boolean formerNodesRun) {
+        cluster.runPastTimeouts();
+        cluster.serverMachines.get(1).crash();
+        List<SimulatedDisk.Snapshot> formerDisks = cluster.journalMachines.subList(0, 3).stream()
+                .map(machine -> machine.getDisk().createSnapshot())
+                .toList();
+        for (int index = 3; index < 6; index++) {
+            addJournalNode(index);
+            removeMember(JOURNAL_NODE, index - 3);
+            crashJournalNodes(index - 3);
+        }
+        long lastId = cluster.writeRecords(1);
+        Configuration currentFile = cluster.configuration.with(
+                JOURNAL_NODE.getKey(),
+                cluster.getServer(0).getMembers().journalNodes().formatSetting());
+        for (int index = 0; index < 2 && formerNodesRun; index++) {
+            cluster.journalMachines.get(index).getDisk().restore(formerDisks.get(index));
+            cluster.startJournalNode(index);
+        }
+
+        ModelServer standby = new ModelServer(cluster.serverMachines.get(1).start(), currentFile, 1, cluster.history);
+        cluster.serverMachines.get(0).crash();
+
+        simulation.runUntil(standby::isActive);
+        assertThat(standby.getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    /** The restored nodes have other indexes, so the former membership names none of them. */
+    @Test
+    void serverLeavesTheFormerMembersForNodesThatWereRestored() throws IOException {
+        addJournalNode(3);
+        removeMember(JOURNAL_NODE, 0);
+        cluster.runPastTimeouts();
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        List<SimulatedNode> machines = cluster.journalMachines.subList(4, 7);
+        Configuration configuration = cluster.configuration.with(
+                JOURNAL_NODE.getKey(),
+                machines.stream()
+                        .map(machine -> machine.getAddress().toString())
+                        .collect(Collectors.joining(",")));
+        for (int index : new int[] {0, 1}) {
+            SimulatedNode machine = machines.get(index);
+            BackupDirectory backup = new BackupDirectory(machine.getDisk(), Path.of("/backup"));
+            backup.create();
+            backup.writeManifest(BackupManifest.newBuilder()
+                    .setClusterId("test")
+                    .setNamespaceId(cluster.history.getNamespaceId())
+                    .build());
+            new NodeRestorer(machine.start(), configuration, Path.of("/backup"), 1_800_000_000L)
+                    .restore(index, SimulatedJournal.DIRECTORY, List.of(ByteString.EMPTY));
+            machine.crash();
+            JournalNode.start(machine.start(), configuration, index, SimulatedJournal.DIRECTORY);
+        }
+        JournalNode.start(machines.get(2).start(), configuration, 2, SimulatedJournal.DIRECTORY);
+
+        ModelServer server = new ModelServer(cluster.serverMachines.get(0).start(), configuration, 0, new History());
+
+        simulation.runUntil(server::isActive);
     }
 
     @Test

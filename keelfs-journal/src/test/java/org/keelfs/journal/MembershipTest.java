@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.keelfs.journal.SimulatedJournal.DIRECTORY;
 
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.node.JournalNode;
+import org.keelfs.sim.SimulatedNode;
 
 /** One node is a majority of a list that names only it, and a majority of the full list can exclude that node. */
 class MembershipTest {
@@ -38,6 +41,29 @@ class MembershipTest {
         cluster.runPastTimeouts();
 
         assertThat(server.isActive()).isFalse();
+    }
+
+    @Test
+    void nodeWithALongerListVotesOnlyOnceItKnowsAMembership() throws IOException {
+        cluster.runPastTimeouts();
+        SimulatedNode machine = cluster.journalMachines.getFirst();
+        Configuration longerList = cluster.configuration.with(
+                ClusterSettings.JOURNAL_NODES, "journal-0:9000,journal-1:9000,journal-2:9000,journal-3:9000");
+        machine.crash();
+        JournalNode.start(machine.start(), longerList, 0, DIRECTORY);
+        cluster.runPastTimeouts();
+        machine.crash();
+        JournalNode node = JournalNode.start(machine.start(), longerList, 0, DIRECTORY);
+        cluster.runPastTimeouts();
+        assertThat(node.getStatus().voting()).isFalse();
+
+        cluster.getServer(0).getJournal().setNamespaceId(1);
+        cluster.getServer(0).getJournal().setFeatureVersion(FeatureVersion.NEWEST);
+        cluster.runPastTimeouts();
+        cluster.writeRecords(1);
+
+        cluster.simulation.runUntil(
+                () -> node.getStatus().voting() && node.getStatus().admitted());
     }
 
     @Test

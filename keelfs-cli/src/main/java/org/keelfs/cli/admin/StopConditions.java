@@ -2,15 +2,21 @@ package org.keelfs.cli.admin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.keelfs.cli.support.StatusText;
 import org.keelfs.cli.support.Text;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.placement.Suspicion;
 
 /** States, from the servers' answers, why no further node may be stopped. An empty list means that nothing is in the way. */
 final class StopConditions {
+    /** They name a hung or stopping node at once, which a probe does only after its timeout. */
+    private static final Set<String> ABSENCE_SUSPICIONS =
+            Set.of(Suspicion.Cause.LATE_HEARTBEAT.name(), Suspicion.Cause.STOPPING.name());
+
     private StopConditions() {}
 
     /** Lists what keeps {@code standby} from taking over from {@code active}. */
@@ -165,7 +171,7 @@ final class StopConditions {
         return switch (node.getState()) {
             case LOST, DECOMMISSIONED -> false;
             case REPORTING, DEGRADED -> true;
-            default -> node.getAwaited() || !node.getLive();
+            default -> node.getAwaited() || !node.getLive() || ABSENCE_SUSPICIONS.contains(node.getSuspicionCause());
         };
     }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.cli.config.ClientPorts;
 import org.keelfs.cli.config.ClusterOptions;
+import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.config.SecuritySettings;
@@ -54,9 +55,17 @@ public final class ClientRouterCommand implements Callable<Integer> {
         }
         return RouterCommand.runRouter(
                 RouterSpec.forClientMachine(configuration, port)
-                        .withServers(RouterServerFile.loadServers(configuration, "client-router-" + port))
+                        .withServers(RouterServerFile.loadServers(configuration, getDirectory(configuration, port)))
                         .withClientPortOffset(clientPortOffset),
                 cluster::loadConfiguration);
+    }
+
+    /** Under systemd's {@code DynamicUser=}, only the unit's {@code StateDirectory=} is writable. */
+    private static Path getDirectory(Configuration configuration, int port) {
+        String stateDirectory = System.getenv("STATE_DIRECTORY");
+        return stateDirectory == null
+                ? NodeSettings.getDirectory(configuration, "client-router-" + port)
+                : Path.of(stateDirectory);
     }
 
     /** A client's connection to this router has no protection after its handshake. */

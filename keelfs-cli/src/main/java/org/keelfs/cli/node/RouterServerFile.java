@@ -23,12 +23,16 @@ final class RouterServerFile {
 
     private RouterServerFile(Path directory) {
         this.directory = directory;
-        file = directory.resolve("servers");
+        file = directory.resolve(ServerDirectory.FILE_NAME);
     }
 
     /** Returns the servers of the router called {@code name}, and saves each later change in its {@code node.directory}. */
     static ServerDirectory loadServers(Configuration configuration, String name) {
-        RouterServerFile store = new RouterServerFile(NodeSettings.getDirectory(configuration, name));
+        return loadServers(configuration, NodeSettings.getDirectory(configuration, name));
+    }
+
+    static ServerDirectory loadServers(Configuration configuration, Path directory) {
+        RouterServerFile store = new RouterServerFile(directory);
         ServerDirectory servers = new ServerDirectory(configuration, store.readMembership());
         servers.addListener(() -> Thread.startVirtualThread(() -> store.saveMembership(servers)));
         return servers;

@@ -73,6 +73,22 @@ class StopConditionsTest {
     }
 
     @Test
+    void namesALiveNodeWhoseHeartbeatIsLate() {
+        ServerStatus active = ACTIVE.toBuilder()
+                .addNodes(StorageNodeStatus.newBuilder()
+                        .setName("storage-0")
+                        .setState(StorageNodeStatus.State.IN_SERVICE)
+                        .setLive(true)
+                        .setSuspicionCause("LATE_HEARTBEAT"))
+                .build();
+
+        assertThat(StopConditions.checkNodes(List.of(active), active))
+                .singleElement()
+                .asString()
+                .contains("awaits storage-0");
+    }
+
+    @Test
     void namesAJournalNodeWithoutACheckpoint() {
         ServerStatus.Builder status = ACTIVE.toBuilder();
         status.getJournalNodesBuilder(2).setCheckpointMissing(true);

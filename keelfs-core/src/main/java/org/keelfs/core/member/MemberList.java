@@ -114,18 +114,30 @@ public record MemberList(int slotCount, SortedMap<Integer, NodeAddress> addresse
 
     /**
      * Returns a copy with the addresses that {@code configured} has for the same members, so that a site can still be renumbered
-     * by its configuration file. A list that has one member's address at another's index has lost an entry, and is ignored.
+     * by its configuration file. It ignores a list that would give two members one address, and a shorter list that has one member's
+     * address at another's index, because that has lost an entry.
      */
     MemberList withAddressesOf(MemberList configured) {
         SortedMap<Integer, NodeAddress> newAddresses = new TreeMap<>(addresses);
         for (Map.Entry<Integer, NodeAddress> entry : configured.addresses.entrySet()) {
             if (contains(entry.getKey())) {
-                if (!findIndex(entry.getValue()).orElse(entry.getKey()).equals(entry.getKey())) {
+                if (configured.slotCount < slotCount
+                        && !findIndex(entry.getValue()).orElse(entry.getKey()).equals(entry.getKey())) {
                     return this;
                 }
                 newAddresses.put(entry.getKey(), entry.getValue());
             }
         }
-        return new MemberList(slotCount, newAddresses, joiningIndexes);
+        return Set.copyOf(newAddresses.values()).size() < newAddresses.size()
+                ? this
+                : new MemberList(slotCount, newAddresses, joiningIndexes);
+    }
+
+    /** Returns whether {@code other} has another address for one of these members. */
+    boolean hasAddressConflict(MemberList other) {
+        return addresses.entrySet().stream()
+                .anyMatch(entry -> !other.addresses
+                        .getOrDefault(entry.getKey(), entry.getValue())
+                        .equals(entry.getValue()));
     }
 }

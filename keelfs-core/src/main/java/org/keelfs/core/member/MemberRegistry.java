@@ -89,6 +89,13 @@ public final class MemberRegistry {
         Members previous = current;
         current = configured.resolveMembership(selected);
         for (MemberKind kind : MemberKind.values()) {
+            if (current.getList(kind).hasAddressConflict(configured.getList(kind))) {
+                LOG.warn(
+                        "Ignoring the addresses in {}, whose positions do not match membership {}: {}",
+                        kind.getKey().name(),
+                        selected.getVersion(),
+                        current.getList(kind).formatSetting());
+            }
             if (!current.getList(kind).equals(previous.getList(kind))
                     && previous.getList(kind).slotCount() > 0
                     && current.getList(kind).slotCount() > 0) {

@@ -12,9 +12,12 @@ import org.keelfs.core.net.NodeAddress;
 /**
  * The metadata servers to which a storage node or a router connects, as the servers announce them. No safety property depends on
  * it. Until a server confirms the stored membership, the configured servers count too, because the journal may have been restored
- * on them. Thread-safe.
+ * on them. Afterwards those count that the membership does not have yet. Thread-safe.
  */
 public final class ServerDirectory {
+    /** Where a router keeps {@link #getMembershipToStore}. Its {@code node.directory} can be that of another node on its machine. */
+    public static final String FILE_NAME = "servers";
+
     private final MemberRegistry registry;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile SortedMap<Integer, NodeAddress> servers;
@@ -66,10 +69,21 @@ public final class ServerDirectory {
         Members members = registry.getMembers();
         boolean confirmed = members.getVersion() == membership.getVersion()
                 && members.membership().getRestoreEpoch() == membership.getRestoreEpoch();
-        if (!confirmed || members.servers().addresses().equals(servers)) {
+        SortedMap<Integer, NodeAddress> newServers = addLaterServers(members.servers());
+        if (!confirmed || newServers.equals(servers)) {
             return false;
         }
-        servers = members.servers().addresses();
+        servers = newServers;
         return true;
+    }
+
+    /** The announcing server may have missed the changes that added the configured servers beyond {@code announced}. */
+    private SortedMap<Integer, NodeAddress> addLaterServers(MemberList announced) {
+        SortedMap<Integer, NodeAddress> laterServers =
+                registry.getConfiguredMembers().servers().addresses().tailMap(announced.slotCount());
+        SortedMap<Integer, NodeAddress> union = new TreeMap<>(announced.addresses());
+        union.values().removeAll(laterServers.values());
+        union.putAll(laterServers);
+        return Collections.unmodifiableSortedMap(union);
     }
 }

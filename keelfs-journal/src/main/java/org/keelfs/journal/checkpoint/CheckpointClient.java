@@ -176,6 +176,8 @@ public final class CheckpointClient implements AutoCloseable {
         }
         askNewNodes(listing);
         if (!channels.getVoters().contains(channel)) {
+            // An outdated membership can hide a configured node for a while.
+            listing.asked().remove(channel);
             return;
         }
         channel.call(CheckpointRequest.newBuilder().setListAfter(0), reply -> {

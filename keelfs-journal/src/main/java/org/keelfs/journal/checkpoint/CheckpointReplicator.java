@@ -43,6 +43,9 @@ final class CheckpointReplicator {
             new AtomicReference<>(StoredCheckpoint.getDefaultInstance());
     private String verifiedKey = "";
 
+    /** After a failed copy the other kind comes first, so that an uncopyable checkpoint does not keep the other from being completed. */
+    private volatile boolean repairsFirst;
+
     CheckpointReplicator(
             NodeRuntime runtime,
             Configuration configuration,
@@ -83,10 +86,11 @@ final class CheckpointReplicator {
 
     private void inspectStore() {
         store.findNextKey(verifiedKey).ifPresent(this::verifyChunk);
-        Optional<StoredCheckpoint> checkpoint = Optional.of(
-                        peerCheckpoint.getAndSet(StoredCheckpoint.getDefaultInstance()))
-                .filter(listed -> listed.getTransactionId() > store.getNewestTransactionId())
-                .or(store::findIncompleteCheckpoint);
+        Optional<StoredCheckpoint> newer = Optional.of(peerCheckpoint.getAndSet(StoredCheckpoint.getDefaultInstance()))
+                .filter(listed -> listed.getTransactionId() > store.getNewestTransactionId());
+        Optional<StoredCheckpoint> checkpoint = repairsFirst
+                ? store.findIncompleteCheckpoint().or(() -> newer)
+                : newer.or(store::findIncompleteCheckpoint);
         if (checkpoint.isPresent()) {
             new Copy(checkpoint.get()).copyNextChunk();
         } else {
@@ -150,6 +154,7 @@ final class CheckpointReplicator {
 
         private void abort(Throwable failure) {
             LOG.warn("Cannot copy checkpoint {} from the peers: {}", checkpoint.getTransactionId(), failure.toString());
+            repairsFirst = checkpoint.getTransactionId() > store.getNewestTransactionId();
             finish();
         }
 

@@ -2,6 +2,7 @@ package org.keelfs.journal.node;
 
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.log.DamagedRange;
@@ -53,6 +54,10 @@ final class LogReplica {
     private final StoredNodeState.Builder state;
     private final LongSupplier newestCheckpointId;
     private final Observer observer;
+
+    /** Whether the configuration lists more nodes than this directory knows of, which only a membership can confirm. */
+    private final boolean listGrown;
+
     private StoredNodeState savedState;
     private long durablePromisedEpoch;
     private long durableNamespaceId;
@@ -89,6 +94,20 @@ final class LogReplica {
         durableNamespaceId = storedState.getNamespaceId();
         marks.setIdentity(getIdentity());
         marks.merge(storedState.getMarks());
+        int storedNodeCount = storedState.getMarks().getMarksCount();
+        listGrown = storedState.hasMarks()
+                && !storedState.getMarks().hasMembership()
+                && storedNodeCount
+                        < marks.getRegistry()
+                                .getConfiguredMembers()
+                                .journalNodes()
+                                .slotCount();
+        if (listGrown) {
+            LOG.warn(
+                    "This directory belongs to one of {} journal nodes, but {} lists more. This node does not vote until it hears that 'keelfs admin journal' has added them",
+                    storedNodeCount,
+                    ClusterSettings.JOURNAL_NODES.name());
+        }
         log.setDamageListener(this::handleDamage);
         tailRemoved = storedState.getTailRemoved() || log.hasRemovedTail();
         savedState =
@@ -194,7 +213,16 @@ final class LogReplica {
 
     /** The end of a recovery counts only once it is durable, because an operator may then replace the next disk. */
     boolean isVoting() {
-        return !state.getRecovering() && !durablyRecovering && !hasUncommittedDamage() && !isRemoved();
+        return !state.getRecovering()
+                && !durablyRecovering
+                && !hasUncommittedDamage()
+                && !isRemoved()
+                && !awaitsMembership();
+    }
+
+    /** Majorities of two different lists need not overlap. */
+    private boolean awaitsMembership() {
+        return listGrown && marks.getRegistry().getMembers().getVersion() == 0;
     }
 
     boolean isRemoved() {
@@ -372,7 +400,8 @@ final class LogReplica {
 
     /** Saves the state if it has changed. Called periodically for the commit position and the marks. */
     void saveState() {
-        StoredNodeState snapshot = state.setMarks(marks.getMarks()).build();
+        // The number of stored marks tells the next start that the list has grown.
+        StoredNodeState snapshot = (awaitsMembership() ? state : state.setMarks(marks.getMarks())).build();
         if (!snapshot.equals(savedState)) {
             savedState = snapshot;
             log.getWriteQueue().add(() -> stateFile.save(snapshot));

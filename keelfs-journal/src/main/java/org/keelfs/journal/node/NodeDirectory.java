@@ -11,6 +11,7 @@ import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.core.disk.RecordFile;
+import org.keelfs.core.member.ServerDirectory;
 import org.keelfs.journal.checkpoint.CheckpointDirectory;
 import org.keelfs.journal.disk.FileReads;
 import org.keelfs.journal.disk.MirroredFile;
@@ -19,8 +20,13 @@ import org.keelfs.journal.proto.StoredNodeStateOrBuilder;
 
 /** The layout and identity of a journal node's data directory. Every method blocks. */
 final class NodeDirectory {
-    /** What an empty directory may hold: a lock, a mount point's own entry, an interrupted first write. */
-    private static final Set<String> IGNORED_NAMES = Set.of(Disk.LOCK_FILE_NAME, "lost+found", "state.0.tmp");
+    /** What an empty directory may hold: a lock, a mount point's own entry, an interrupted first write, a router's file. */
+    private static final Set<String> IGNORED_NAMES = Set.of(
+            Disk.LOCK_FILE_NAME,
+            "lost+found",
+            "state.0.tmp",
+            ServerDirectory.FILE_NAME,
+            ServerDirectory.FILE_NAME + ".tmp");
 
     /**
      * The directory and its subdirectories have equal copies of this file, with the random frame salt of the first state. It is
@@ -85,7 +91,7 @@ final class NodeDirectory {
                     + "'");
         } else if (state.get().hasMarks()
                 && !state.get().getMarks().hasMembership()
-                && state.get().getMarks().getMarksCount() != nodeCount) {
+                && state.get().getMarks().getMarksCount() > nodeCount) {
             throw new IOException(path + " belongs to one of "
                     + state.get().getMarks().getMarksCount() + " journal nodes, but "
                     + ClusterSettings.JOURNAL_NODES.name() + " lists " + nodeCount

@@ -26,6 +26,7 @@ public final class NodeLinks {
     private final Duration tickInterval;
     private final MarkTable marks;
     private final LinkObserver observer;
+    private final MembershipFinder finder;
     private Members members;
 
     /** Both lists are replaced at a change, which can happen during an iteration. */
@@ -48,6 +49,12 @@ public final class NodeLinks {
         this.tickInterval = Ticks.getInterval(configuration);
         this.marks = marks;
         this.observer = observer;
+        finder = new MembershipFinder(
+                network,
+                eventLoop,
+                this,
+                marks.getRegistry().getConfiguredMembers().journalNodes(),
+                tickInterval);
         members = marks.getRegistry().getMembers();
         replaceLinks();
     }
@@ -227,6 +234,14 @@ public final class NodeLinks {
         }
     }
 
+    /** Leaves the members of a journal that {@code restored} has replaced. */
+    void followRestore(JournalIdentity restored) {
+        if (followsMajority && !closed) {
+            followMajority(restored);
+            refreshMembers();
+        }
+    }
+
     private void replaceLinks() {
         List<NodeLink> previous = linksWithJoining;
         MemberList nodes = members.journalNodes();
@@ -287,7 +302,7 @@ public final class NodeLinks {
                 || voterCount >= getMajority();
     }
 
-    private static JournalIdentity getReportedIdentity(NodeReport report) {
+    static JournalIdentity getReportedIdentity(NodeReport report) {
         return JournalIdentities.of(report.getNamespaceId(), report.getRestoreEpoch());
     }
 
@@ -301,6 +316,7 @@ public final class NodeLinks {
                 return;
             }
         }
+        finder.onTick();
         observer.onTick();
     }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.member.ServerDirectory;
 import org.keelfs.journal.disk.FileReads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +18,12 @@ import org.slf4j.LoggerFactory;
 /** A metadata server's directory. It holds only caches, so an empty one needs no formatting. */
 public final class DataDirectory {
     private static final String IDENTITY_FILE_NAME = "metadata-server-identity";
-    private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
-            Set.of(Disk.LOCK_FILE_NAME, IDENTITY_FILE_NAME + ".tmp", "lost+found");
+    private static final Set<String> NAMES_IN_EMPTY_DIRECTORY = Set.of(
+            Disk.LOCK_FILE_NAME,
+            IDENTITY_FILE_NAME + ".tmp",
+            "lost+found",
+            ServerDirectory.FILE_NAME,
+            ServerDirectory.FILE_NAME + ".tmp");
 
     private static final Pattern WELL_FORMED_IDENTITY = Pattern.compile("format [0-9]+, cluster \\p{Print}+");
     private static final String WATERMARK_FILE_NAME = "journal-witness";

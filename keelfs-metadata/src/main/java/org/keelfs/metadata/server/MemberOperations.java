@@ -31,6 +31,7 @@ import org.keelfs.metadata.editlog.EditLog;
 /** The operator calls that change the journal nodes and the metadata servers, for one epoch. Used on the apply thread. */
 final class MemberOperations {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FIRST_MEMBERSHIP_DELAY = Duration.ofSeconds(1);
     private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(20);
 
     /** The voters have 10 s for the probe record, after which a disk counts as stalled. */
@@ -51,6 +52,25 @@ final class MemberOperations {
         this.journal = journal;
         this.editLog = editLog;
         this.actionRecorder = actionRecorder;
+        scheduleFirstMembership();
+    }
+
+    /** The first membership travels with any record. Without one, a node that stops now would not know that the list can change. */
+    private void scheduleFirstMembership() {
+        if (context.members().getMembers().getVersion() == 0) {
+            context.getApplyLoop().schedule(FIRST_MEMBERSHIP_DELAY, this::commitFirstMembership);
+        }
+    }
+
+    private void commitFirstMembership() {
+        if (!editLog.isOpen()) {
+            return;
+        }
+        MemberStatus status = journal.getMemberStatus();
+        if (status.members().getVersion() == 0 && status.changing()) {
+            long _ = RepairOperations.appendProbeRecord(editLog);
+        }
+        editLog.runWhenCommitted(this::scheduleFirstMembership);
     }
 
     AdminHandlers addHandlers(AdminHandlers handlers) {

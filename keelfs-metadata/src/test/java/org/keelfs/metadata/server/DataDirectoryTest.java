@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.sim.SimulatedDisk;
@@ -16,6 +17,16 @@ class DataDirectoryTest {
     private static final Path WATERMARK_FILE = DIRECTORY.resolve("journal-witness");
 
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
+
+    @Test
+    void acceptsADirectoryWithOnlyItsRoutersFile() throws IOException {
+        disk.createDirectories(DIRECTORY);
+        disk.replaceFile(DIRECTORY.resolve("servers"), new byte[1]);
+
+        DataDirectory.lockDirectory(disk, DIRECTORY, "first").close();
+
+        assertThat(disk.exists(IDENTITY_FILE)).isTrue();
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"zeroed", "unreadable", "deleted"})

@@ -176,6 +176,11 @@ class FreshEvidenceTest {
     }
 
     @Test
+    void idleClusterHasCommittedItsMembers() {
+        assertThat(cluster.getStatus().getMembership().getVersion()).isEqualTo(1);
+    }
+
+    @Test
     void statusShowsTheCheckpointRightAfterARestart() {
         cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
         long checkpointId = cluster.getStatus().getCheckpointTransactionId();
