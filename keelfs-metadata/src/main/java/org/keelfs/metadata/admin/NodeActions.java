@@ -60,8 +60,8 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairReports reports)
     /** Returns the named nodes, and those of the named racks to which the action applies. If there are none, returns all. */
     private List<RosterNode> selectNodes(NodeActionRequest request) throws ClientException {
         List<RosterNode> nodes = NodeSelections.resolveNodes(cluster.roster(), request.getNodes());
-        List<RosterNode> namedNodes = NodeSelections.resolveNodes(
-                cluster.roster(), request.getNodes().toBuilder().clearRacks().build());
+        Set<RosterNode> namedNodes = Set.copyOf(NodeSelections.resolveNodes(
+                cluster.roster(), request.getNodes().toBuilder().clearRacks().build()));
         List<RosterNode> selectedNodes = nodes.stream()
                 .filter(node -> !isSkippedInRack(node, request.getAction()) || namedNodes.contains(node))
                 .toList();

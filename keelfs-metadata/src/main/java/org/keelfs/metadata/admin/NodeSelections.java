@@ -1,9 +1,12 @@
 package org.keelfs.metadata.admin;
 
+import com.google.common.collect.Lists;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.keelfs.metadata.admin.proto.NodeSelection;
 import org.keelfs.metadata.api.ClientException;
@@ -18,12 +21,18 @@ final class NodeSelections {
     /** Returns the selected nodes in index order. Surrounding spaces are ignored, and so is case if no name is exact. */
     static List<RosterNode> resolveNodes(Roster roster, NodeSelection selection) throws ClientException {
         BitSet nodeIndexes = new BitSet();
-        for (String name : selection.getNodeNamesList()) {
-            selectMatches(roster, "name", name.strip(), RosterNode::name, nodeIndexes);
-        }
-        for (String rack : selection.getRacksList()) {
-            selectMatches(roster, "rack", normalizeRack(rack.strip()), node -> normalizeRack(node.rack()), nodeIndexes);
-        }
+        selectMatches(
+                roster.getNodes(),
+                "name",
+                Lists.transform(selection.getNodeNamesList(), String::strip),
+                RosterNode::name,
+                nodeIndexes);
+        selectMatches(
+                roster.getNodes(),
+                "rack",
+                Lists.transform(selection.getRacksList(), rack -> normalizeRack(rack.strip())),
+                node -> normalizeRack(node.rack()),
+                nodeIndexes);
         return nodeIndexes.stream().mapToObj(roster::getNode).toList();
     }
 
@@ -36,19 +45,31 @@ final class NodeSelections {
         return rack.startsWith("/") ? rack.substring(1) : rack;
     }
 
-    private static void selectMatches(
-            Roster roster, String kind, String value, Function<RosterNode, String> property, BitSet nodeIndexes)
+    /** Sets the indexes of the nodes whose {@code property} is one of {@code values}, in one pass over {@code nodes}. */
+    static void selectMatches(
+            List<RosterNode> nodes,
+            String kind,
+            List<String> values,
+            Function<RosterNode, String> property,
+            BitSet nodeIndexes)
             throws ClientException {
-        boolean hasExactMatch = roster.getNodes().stream().map(property).anyMatch(value::equals);
-        Predicate<String> matches = hasExactMatch ? value::equals : value::equalsIgnoreCase;
-        List<RosterNode> nodes = roster.getNodes().stream()
-                .filter(node -> matches.test(property.apply(node)))
-                .toList();
-        if (nodes.isEmpty()) {
-            throw new ClientException(
-                    ErrorKind.INVALID_ARGUMENT,
-                    "no storage node has the " + kind + " '" + value + "'; see 'keelfs admin nodes'");
+        if (values.isEmpty()) {
+            return;
         }
-        nodes.forEach(node -> nodeIndexes.set(node.index()));
+        Map<String, List<RosterNode>> nodesByValue = nodes.stream()
+                .collect(Collectors.groupingBy(
+                        property, () -> new TreeMap<>(String.CASE_INSENSITIVE_ORDER), Collectors.toList()));
+        for (String value : new LinkedHashSet<>(values)) {
+            List<RosterNode> matches = nodesByValue.get(value);
+            if (matches == null) {
+                throw new ClientException(
+                        ErrorKind.INVALID_ARGUMENT,
+                        "no storage node has the " + kind + " '" + value + "'; see 'keelfs admin nodes'");
+            }
+            List<RosterNode> exactMatches = matches.stream()
+                    .filter(node -> value.equals(property.apply(node)))
+                    .toList();
+            (exactMatches.isEmpty() ? matches : exactMatches).forEach(node -> nodeIndexes.set(node.index()));
+        }
     }
 }

@@ -13,6 +13,7 @@ import org.keelfs.metadata.namespace.proto.DirectorySnapshotEdit;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshotState;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots.HeldList;
+import org.keelfs.metadata.namespace.snapshot.HolderIndex;
 import org.keelfs.metadata.namespace.snapshot.InodeHistory;
 import org.keelfs.metadata.namespace.snapshot.RetainedEntries;
 import org.keelfs.metadata.namespace.snapshot.SavedBlockLists;
@@ -40,6 +41,8 @@ final class DirectorySnapshotEdits {
     private final RetainedEntries entries;
     private final SavedBlockLists blockLists;
     private final SnapshotTrees trees;
+    private final HolderIndex copyIndex;
+    private final HolderIndex entryIndex;
 
     DirectorySnapshotEdits(
             DirectoryTree tree,
@@ -58,6 +61,8 @@ final class DirectorySnapshotEdits {
         this.entries = state.getEntries();
         this.blockLists = state.getBlockLists();
         this.trees = state.getTrees();
+        this.copyIndex = state.getCopyIndex();
+        this.entryIndex = state.getEntryIndex();
     }
 
     void apply(DirectorySnapshotEdit edit) {
@@ -73,45 +78,45 @@ final class DirectorySnapshotEdits {
     }
 
     void reclaimSlice() {
-        int stepCount = 0;
-        for (int id = catalog.getNextDeletedId();
-                id != 0 && stepCount < RECLAIM_STEP_COUNT;
-                id = catalog.getNextDeletedId()) {
-            stepCount++;
+        ReclaimSteps steps = new ReclaimSteps(inodes, fileBlocks, RECLAIM_STEP_COUNT);
+        for (int id = catalog.getNextDeletedId(); id != 0 && !steps.isExhausted(); id = catalog.getNextDeletedId()) {
+            steps.chargeSteps(1);
             if (catalog.getListHead(id, HeldList.SAVED_INODES) != 0) {
-                stepCount += reclaimCopy(id);
+                reclaimCopy(id, steps);
             } else if (catalog.getListHead(id, HeldList.ENTRIES) != 0) {
-                reclaimEntry(id);
+                reclaimEntry(id, steps);
             } else if (catalog.getListHead(id, HeldList.LINKS) != 0) {
                 int row = catalog.getListHead(id, HeldList.LINKS);
                 history.setLinkHolder(row, trees.findNewestSnapshot(inodes.getParent(history.getInode(row)), 1, id));
-                releaseHistory(row);
+                releaseHistory(row, steps);
             } else {
                 catalog.freeDeletedSnapshot(id);
             }
         }
     }
 
-    /** Returns the number of blocks and further rows that were visited. */
-    private int reclaimCopy(int deletedId) {
+    private void reclaimCopy(int deletedId, ReclaimSteps steps) {
         int copy = catalog.getListHead(deletedId, HeldList.SAVED_INODES);
         catalog.replaceListHead(
                 deletedId, HeldList.SAVED_INODES, saved.getField(copy, SavedInodes.Field.NEXT_OF_HOLDER));
         catalog.addRetainedBytes(deletedId, -blockLists.getRetainedBytes(copy));
         int inode = inodes.getLiveInode(copy);
+        copyIndex.removeRow(inode, deletedId, copy);
         int older = saved.getField(copy, SavedInodes.Field.OLDER);
         int firstId = older == 0 ? 1 : saved.getField(older, SavedInodes.Field.HOLDER_ID) + 1;
         int holderId = trees.findNewestSnapshot(inode, firstId, deletedId);
         if (holderId != 0) {
             retention.holdCopy(copy, holderId);
-            return 0;
+            return;
         }
 
         IntSet affectedFiles = new IntLinkedOpenHashSet(0);
-        int releasedCount = 0;
         boolean affectsReplicas = !inodes.isDirectory(inode) && blockLists.affectsReplicas(copy);
         if (!inodes.isDirectory(inode)) {
-            releasedCount = blockLists.releaseBlocks(copy, affectedFiles);
+            int retainedCount = inodes.getBlockCount(copy) - saved.getField(copy, SavedInodes.Field.SHARED_BLOCK_COUNT);
+            int releasedCount = blockLists.releaseBlocks(copy, affectedFiles);
+            steps.chargeSteps(releasedCount);
+            steps.chargeRows(retainedCount - releasedCount);
             if (inodes.getReplication(copy) > inodes.getReplication(inode)) {
                 affectedFiles.add(inode);
             }
@@ -121,46 +126,50 @@ final class DirectorySnapshotEdits {
             history.setField(row, NEWEST_SAVED_INODE, older);
         }
         acls.setAcl(copy, List.of());
+        steps.chargeAttributes(copy);
         saved.freeCopy(copy);
         if (affectsReplicas) {
-            releasedCount += blockLists.updateReplicas(inode);
+            steps.chargeSteps(blockLists.updateReplicas(inode));
         }
         for (int file : affectedFiles) {
             fileBlocks.setReplication(file, inodes.getReplication(file));
-            releasedCount += inodes.getBlockCount(file);
+            steps.chargeSteps(inodes.getBlockCount(file));
+            steps.chargeRows(blockLists.countCopies(file));
         }
-        releaseHistory(row);
-        return releasedCount;
+        releaseHistory(row, steps);
     }
 
-    private void reclaimEntry(int deletedId) {
+    private void reclaimEntry(int deletedId, ReclaimSteps steps) {
         int entry = catalog.getListHead(deletedId, HeldList.ENTRIES);
         catalog.replaceListHead(
                 deletedId, HeldList.ENTRIES, entries.getField(entry, RetainedEntries.Field.NEXT_OF_HOLDER));
         retention.setRetainedBytes(entry, 0);
         int directory = entries.getField(entry, RetainedEntries.Field.DIRECTORY);
-        int row = history.findRow(entries.getField(entry, RetainedEntries.Field.INODE));
+        int inode = entries.getField(entry, RetainedEntries.Field.INODE);
+        int row = history.findRow(inode);
+        entryIndex.removeRow(inode, deletedId, entry);
         int holderId =
                 trees.findNewestSnapshot(directory, entries.getField(entry, RetainedEntries.Field.FIRST_ID), deletedId);
         if (holderId != 0) {
             retention.holdEntry(entry, holderId);
         } else {
-            unlinkFromInode(entry, row);
+            unlinkFromInode(entry, row, deletedId);
             int directoryRow = history.findRow(directory);
             history.setField(
                     directoryRow, ENTRY_TREE, entries.freeEntry(history.getField(directoryRow, ENTRY_TREE), entry));
-            releaseHistory(directoryRow);
+            releaseHistory(directoryRow, steps);
         }
-        releaseHistory(row);
+        releaseHistory(row, steps);
     }
 
-    private void unlinkFromInode(int entry, int row) {
+    private void unlinkFromInode(int entry, int row, int holderId) {
         int older = entries.getField(entry, OLDER_OF_INODE);
         int newer = history.getField(row, NEWEST_ENTRY);
         if (newer == entry) {
             history.setField(row, NEWEST_ENTRY, older);
             return;
         }
+        newer = entryIndex.findStartRow(history.getInode(row), holderId + 1, newer);
         while (entries.getField(newer, OLDER_OF_INODE) != entry) {
             newer = entries.getField(newer, OLDER_OF_INODE);
         }
@@ -168,11 +177,11 @@ final class DirectorySnapshotEdits {
     }
 
     /** Frees what the history in {@code row} no longer needs: the row, a deleted inode, or a deleted file's last blocks. */
-    private void releaseHistory(int row) {
+    private void releaseHistory(int row, ReclaimSteps steps) {
         int inode = history.getInode(row);
         boolean deleted = history.getField(row, FIRST_LINK_ID) == InodeHistory.DELETED;
         if (!history.tryFreeRow(row)) {
-            retention.updateDeletedFile(inode);
+            steps.chargeRows(retention.updateDeletedFile(inode));
         } else if (deleted) {
             tree.discardInode(inode);
         }

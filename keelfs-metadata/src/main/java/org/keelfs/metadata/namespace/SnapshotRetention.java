@@ -16,6 +16,7 @@ import org.keelfs.metadata.namespace.snapshot.DirectorySnapshots.HeldList;
 import org.keelfs.metadata.namespace.snapshot.InodeHistory;
 import org.keelfs.metadata.namespace.snapshot.RetainedEntries;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
+import org.keelfs.metadata.namespace.snapshot.SnapshotTrees.NewestSnapshot;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.SavedInodes;
@@ -40,6 +41,9 @@ final class SnapshotRetention implements EditTargets {
     private final RetainedEntries entries;
     private final SnapshotTrees trees;
 
+    /** The last directory that this edit has asked for. One edit can change thousands of its children. */
+    private NewestSnapshot knownDirectory = NewestSnapshot.NONE;
+
     SnapshotRetention(
             DirectoryTree tree,
             FileBlocks fileBlocks,
@@ -63,6 +67,7 @@ final class SnapshotRetention implements EditTargets {
 
     /** Saves the inodes that {@code edit} is about to change, and their ancestors. */
     void prepareEdit(NamespaceEdit edit) {
+        knownDirectory = NewestSnapshot.NONE;
         if (catalog.isEmpty() || edit.hasSnapshot() || edit.hasPostponeCompaction()) {
             return;
         }
@@ -85,7 +90,7 @@ final class SnapshotRetention implements EditTargets {
             }
             int holderId = row == 0 && sharedHolderId != UNKNOWN_ID
                     ? sharedHolderId
-                    : trees.findNewestSnapshot(current, savedThroughId + 1, lastId);
+                    : findNewestSnapshot(current, savedThroughId + 1);
             sharedHolderId = row == 0 && !inodes.isSnapshotRoot(current) ? holderId : UNKNOWN_ID;
             if (holderId != 0) {
                 row = history.findOrAddRow(current);
@@ -116,7 +121,11 @@ final class SnapshotRetention implements EditTargets {
         if (catalog.isEmpty()) {
             return;
         }
-        int holderId = trees.findNewestSnapshot(inodes.getParent(inode));
+        // The row may have been freed and reused in this edit.
+        if (inode == knownDirectory.inode()) {
+            knownDirectory = NewestSnapshot.NONE;
+        }
+        int holderId = findNewestSnapshot(inodes.getParent(inode), 1);
         if (holderId != 0 || inodes.hasHistory(inode)) {
             int row = history.findOrAddRow(inode);
             history.setField(row, FIRST_LINK_ID, catalog.getLastId() + 1);
@@ -140,7 +149,7 @@ final class SnapshotRetention implements EditTargets {
         int directory = inodes.getParent(inode);
         int row = history.findRow(inode);
         int firstId = history.getField(row, FIRST_LINK_ID);
-        int holderId = trees.findNewestSnapshot(directory, firstId, catalog.getLastId());
+        int holderId = findNewestSnapshot(directory, firstId);
         if (holderId != 0) {
             row = history.findOrAddRow(inode);
             int directoryRow = history.findOrAddRow(directory);
@@ -166,7 +175,7 @@ final class SnapshotRetention implements EditTargets {
     }
 
     /** Takes one step with the next discarded {@code inode} and returns true, unless that inode can be freed. */
-    boolean tryRetainDiscarded(int inode) {
+    boolean tryRetainDiscarded(int inode, ReclaimSteps steps) {
         if (catalog.isEmpty()) {
             return false;
         }
@@ -180,29 +189,34 @@ final class SnapshotRetention implements EditTargets {
         if (row != 0) {
             tree.keepNextDiscarded();
             history.setField(row, FIRST_LINK_ID, InodeHistory.DELETED);
-            updateDeletedFile(inode);
+            steps.chargeRows(updateDeletedFile(inode));
         }
         return row != 0;
     }
 
-    /** If {@code inode} is a deleted file, frees the blocks that no snapshot has, and counts the others as retained. */
-    void updateDeletedFile(int inode) {
+    /**
+     * If {@code inode} is a deleted file, frees the blocks that no snapshot has, and counts the others as retained. Returns the number of
+     * blocks and copies that were visited.
+     */
+    int updateDeletedFile(int inode) {
         int row = history.findRow(inode);
         if (history.getField(row, FIRST_LINK_ID) != InodeHistory.DELETED || inodes.isDirectory(inode)) {
-            return;
+            return 0;
         }
+        int visitedCount = 0;
         int copy = history.getField(row, NEWEST_SAVED_INODE);
         if (copy != 0
+                && saved.getField(copy, SavedInodes.Field.SHARED_BLOCK_COUNT) < inodes.getBlockCount(inode)
                 && leases.findLease(inode) == null
-                && trees.findNewestSnapshot(
-                                inode, saved.getField(copy, SavedInodes.Field.HOLDER_ID) + 1, catalog.getLastId())
-                        == 0) {
+                && findNewestSnapshot(inode, saved.getField(copy, SavedInodes.Field.HOLDER_ID) + 1) == 0) {
+            visitedCount = inodes.getBlockCount(inode) + state.getBlockLists().countCopies(inode);
             fileBlocks.keepFirstBlocks(inode, saved.getField(copy, SavedInodes.Field.SHARED_BLOCK_COUNT));
         }
         int entry = history.getField(row, NEWEST_ENTRY);
         if (entry != 0) {
             setRetainedBytes(entry, inodes.getLength(inode) * inodes.getReplication(inode));
         }
+        return visitedCount;
     }
 
     void setRetainedBytes(int entry, long byteCount) {
@@ -217,6 +231,12 @@ final class SnapshotRetention implements EditTargets {
                 entry,
                 RetainedEntries.Field.NEXT_OF_HOLDER,
                 catalog.replaceListHead(holderId, HeldList.ENTRIES, entry));
+        state.getEntryIndex()
+                .addRow(
+                        entries.getField(entry, RetainedEntries.Field.INODE),
+                        holderId,
+                        entry,
+                        entries.getField(entry, RetainedEntries.Field.OLDER_OF_INODE));
     }
 
     void holdCopy(int copy, int holderId) {
@@ -224,6 +244,18 @@ final class SnapshotRetention implements EditTargets {
         saved.setField(
                 copy, SavedInodes.Field.NEXT_OF_HOLDER, catalog.replaceListHead(holderId, HeldList.SAVED_INODES, copy));
         catalog.addRetainedBytes(holderId, state.getBlockLists().getRetainedBytes(copy));
+        state.getCopyIndex()
+                .addRow(inodes.getLiveInode(copy), holderId, copy, saved.getField(copy, SavedInodes.Field.OLDER));
+    }
+
+    /** Returns the newest snapshot from {@code firstId} on that has {@code inode}, or 0. */
+    private int findNewestSnapshot(int inode, int firstId) {
+        int directory = inodes.isDirectory(inode) ? inode : inodes.getParent(inode);
+        if (directory != 0 && directory != knownDirectory.inode()) {
+            knownDirectory = new NewestSnapshot(
+                    directory, trees.findNewestSnapshot(directory, 1, catalog.getLastId(), knownDirectory));
+        }
+        return trees.findNewestSnapshot(inode, firstId, catalog.getLastId(), knownDirectory);
     }
 
     private void saveInode(int inode, int row, int holderId) {

@@ -14,7 +14,7 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 final class TreeEdits {
     private static final int ROOT_PERMISSION = 0755;
 
-    /** The most inodes and blocks that one edit frees. It is part of the log format: replay must free the same ones. */
+    /** The most inodes and blocks that one edit frees, apart from the rows of its last step. It is part of the log format: replay must free the same ones. */
     private static final int RECLAIM_STEP_COUNT = 512;
 
     private final DirectoryTree tree;
@@ -102,21 +102,25 @@ final class TreeEdits {
 
     /** Frees discarded inodes and their blocks, until the slice is used up or {@code stopInode} is next. */
     void reclaimSlice(int stopInode, boolean inNameOrder) {
-        for (int step = 0;
-                step < RECLAIM_STEP_COUNT && tree.getNextDiscarded() != stopInode && retention.canReclaim();
-                step++) {
+        ReclaimSteps steps = new ReclaimSteps(inodes, fileBlocks, RECLAIM_STEP_COUNT);
+        while (!steps.isExhausted() && tree.getNextDiscarded() != stopInode && retention.canReclaim()) {
+            steps.chargeSteps(1);
             int inode = tree.getNextDiscarded();
-            if (retention.tryRetainDiscarded(inode)) {
+            if (retention.tryRetainDiscarded(inode, steps)) {
                 continue;
             }
             acls.setAcl(inode, List.of());
             if (inodes.isDirectory(inode)) {
                 quotas.setQuota(inode, Quota.NONE);
+                if (inodes.getChildCount(inode) == 0) {
+                    steps.chargeAttributes(inode);
+                }
                 tree.reclaimNextDiscarded(inNameOrder);
             } else if (inodes.getBlockCount(inode) > 0) {
                 fileBlocks.deleteFirstBlock(inode);
             } else {
                 leases.removeLease(inode);
+                steps.chargeAttributes(inode);
                 tree.reclaimNextDiscarded(inNameOrder);
             }
         }

@@ -229,18 +229,23 @@ final class CallDispatcher implements ClientService {
             return () -> callerThread.execute(() -> requireNonNull(sender.get()).run());
         }
 
+        /** It names the small queries, so that a new one counts as large. */
         private boolean canHaveLargeResult() {
-            return request instanceof ClientRequest.GetXAttrs
-                    || request instanceof ClientRequest.GetListing
-                    || request instanceof ClientRequest.ListOpenFiles
-                    || request instanceof ClientRequest.ReadChanges
-                    || request instanceof ClientRequest.ReadAllChanges
-                    || request instanceof ClientRequest.OpenObject
-                    || request instanceof ClientRequest.ListObjects
-                    || request instanceof ClientRequest.ListUploads
-                    || request instanceof ClientRequest.ListBuckets
-                    || request instanceof ClientRequest.GetBlockLocations
-                    || (request instanceof ClientRequest.GetFileInfo stat && stat.needLocations());
+            return switch (request) {
+                case ClientRequest.GetFileInfo stat -> stat.needLocations();
+                case ClientRequest.GetContentSummary _,
+                        ClientRequest.GetPreferredBlockSize _,
+                        ClientRequest.IsFileClosed _,
+                        ClientRequest.CheckAccess _,
+                        ClientRequest.GetAclStatus _,
+                        ClientRequest.RenewLease _,
+                        ClientRequest.CheckCredential _,
+                        ClientRequest.ReportBadBlocks _,
+                        ClientRequest.GetCredential _,
+                        ClientRequest.CheckUpload _,
+                        ClientRequest.FindCompaction _ -> false;
+                default -> request instanceof ClientRequest.Query;
+            };
         }
 
         private boolean lacksResultMemory() {

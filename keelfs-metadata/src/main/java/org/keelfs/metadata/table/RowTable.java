@@ -73,23 +73,24 @@ public final class RowTable {
     }
 
     public long getLong(long row, int offset) {
-        return segment.get(LONG, row * rowBytes + offset);
+        return segment.get(LONG, prepareRead(row, offset, Long.BYTES));
     }
 
     public int getInt(long row, int offset) {
-        return segment.get(INT, row * rowBytes + offset);
+        return segment.get(INT, prepareRead(row, offset, Integer.BYTES));
     }
 
     public short getShort(long row, int offset) {
-        return segment.get(SHORT, row * rowBytes + offset);
+        return segment.get(SHORT, prepareRead(row, offset, Short.BYTES));
     }
 
     public byte getByte(long row, int offset) {
-        return segment.get(ValueLayout.JAVA_BYTE, row * rowBytes + offset);
+        return segment.get(ValueLayout.JAVA_BYTE, prepareRead(row, offset, 1));
     }
 
     public void getBytes(long row, int offset, byte[] target, int targetOffset, int byteCount) {
-        MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, row * rowBytes + offset, target, targetOffset, byteCount);
+        long position = prepareRead(row, offset, byteCount);
+        MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, position, target, targetOffset, byteCount);
     }
 
     public void putLong(long row, int offset, long value) {
@@ -157,11 +158,17 @@ public final class RowTable {
         segment.set(LONG, prepareWrite(position, Long.BYTES), value);
     }
 
+    private long prepareRead(long row, int offset, long byteCount) {
+        RowBudget.chargeAccess(byteCount);
+        return row * rowBytes + offset;
+    }
+
     private long prepareWrite(long row, int offset, long byteCount) {
         return prepareWrite(row * rowBytes + offset, byteCount);
     }
 
     private long prepareWrite(long position, long byteCount) {
+        RowBudget.chargeAccess(byteCount);
         for (long linePosition = position & -LINE_BYTES;
                 linePosition < position + byteCount;
                 linePosition += LINE_BYTES) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
@@ -93,7 +94,11 @@ abstract class NamespaceFixture {
                 tokens,
                 new MemoryLog(),
                 getApplyLoop(),
-                runtime.getClock());
+                getServiceClock());
+    }
+
+    Clock getServiceClock() {
+        return runtime.getClock();
     }
 
     EventLoop getApplyLoop() {

@@ -39,7 +39,11 @@ record StateImage(BlockTable blocks, NamespaceState namespace) {
     }
 
     StateImage copyThroughCheckpoint(int maxBytesPerTable) {
-        StateImage copy = replay(List.of(), maxBytesPerTable);
+        return copyThroughCheckpoint(new HeapTableMemory(maxBytesPerTable));
+    }
+
+    StateImage copyThroughCheckpoint(TableMemory memory) {
+        StateImage copy = replay(List.of(), memory);
         for (int index = 0; index < getComponents().size(); index++) {
             DurableState source = getComponents().get(index);
             DurableState target = copy.getComponents().get(index);

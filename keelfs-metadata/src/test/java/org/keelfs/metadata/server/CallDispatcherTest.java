@@ -8,18 +8,19 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetXAttrs;
-import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.Reply;
 
 class CallDispatcherTest {
     private static final int CALL_COUNT = 1000;
 
     /** A client whose memory holds {@link #MAX_PREPARED_COUNT} replies, and whose network thread runs on demand. */
-    private static final class LimitedClient implements Reply<List<ExtendedAttribute>> {
+    private static final class LimitedClient<R> implements Reply<R> {
         static final int MAX_PREPARED_COUNT = 10;
 
         final Queue<Runnable> networkTasks = new ArrayDeque<>();
@@ -28,7 +29,7 @@ class CallDispatcherTest {
         int answeredCount;
 
         @Override
-        public void succeed(List<ExtendedAttribute> result) {
+        public void succeed(R result) {
             answeredCount++;
         }
 
@@ -38,7 +39,7 @@ class CallDispatcherTest {
         }
 
         @Override
-        public Runnable prepare(List<ExtendedAttribute> result) {
+        public Runnable prepare(R result) {
             preparedCount++;
             return () -> {
                 preparedCount--;
@@ -71,14 +72,19 @@ class CallDispatcherTest {
         }
     }
 
-    @Test
-    void boundsTheResultsThatAwaitACommit() throws IOException {
+    static List<ClientRequest<?>> listLargeQueries() {
+        return List.of(new GetXAttrs("/", List.of()), new ClientRequest.ListSnapshotRoots());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLargeQueries")
+    <R> void boundsTheResultsThatAwaitACommit(ClientRequest<R> request) throws IOException {
         SimulatedServers cluster = new SimulatedServers();
-        LimitedClient client = new LimitedClient();
+        LimitedClient<R> client = new LimitedClient<>();
         for (int callId = 0; callId < CALL_COUNT; callId++) {
             cluster.servers[0]
                     .getClientService()
-                    .submit(new CallContext("root", 1, 1, callId, 0, "client"), new GetXAttrs("/", List.of()), client);
+                    .submit(new CallContext("root", 1, 1, callId, 0, "client"), request, client);
         }
         cluster.simulation.runFor(Duration.ofMillis(100));
         assertThat(CALL_COUNT - client.deferredCalls.size())

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -128,10 +129,10 @@ public final class ChangeFeed {
 
     /** Returns the serialized event {@code txid}, which the ring must hold, or null if it does not concern the watch. */
     public byte @Nullable [] findEvent(long txid, int watchId) {
-        int watchCount = ring.readChar(txid, 0);
-        for (int index = 1; index <= watchCount; index++) {
-            if (ring.readChar(txid, index * Character.BYTES) == watchId) {
-                return ring.readTail(txid, (watchCount + 1) * Character.BYTES);
+        CharBuffer watchIds = readWatchIds(txid);
+        while (watchIds.hasRemaining()) {
+            if (watchIds.get() == watchId) {
+                return ring.readTail(txid, (watchIds.limit() + 1) * Character.BYTES);
             }
         }
         return null;
@@ -194,14 +195,21 @@ public final class ChangeFeed {
     private void addEntry(byte[] entry) {
         while (!ring.hasSpace(entry.length)) {
             long txid = ring.getOldestNumber();
-            for (int index = ring.readChar(txid, 0); index > 0; index--) {
-                int watchId = ring.readChar(txid, index * Character.BYTES);
+            for (CharBuffer watchIds = readWatchIds(txid); watchIds.hasRemaining(); ) {
+                int watchId = watchIds.get();
                 // A later watch with the same id has started after this event.
                 watchRows.putLong(watchId, COMPLETE_AFTER_TXID, Math.max(txid, getCompleteAfterTxid(watchId)));
             }
             ring.removeOldest();
         }
         ring.addEntry(entry);
+    }
+
+    private CharBuffer readWatchIds(long txid) {
+        int watchCount =
+                ByteBuffer.wrap(ring.readBytes(txid, 0, Character.BYTES)).getChar();
+        return ByteBuffer.wrap(ring.readBytes(txid, Character.BYTES, watchCount * Character.BYTES))
+                .asCharBuffer();
     }
 
     /** Returns the replaced watch. */

@@ -97,21 +97,22 @@ final class EventRing {
         index.putLong(END_POSITION, 0, position + entry.length);
     }
 
-    /** Returns the unsigned 16-bit value at {@code offset} of an entry. */
-    int readChar(long number, int offset) {
-        long position = getPosition(number) + offset;
-        return Byte.toUnsignedInt(buffer.getByte(position % getCapacityBytes(), 0)) << Byte.SIZE
-                | Byte.toUnsignedInt(buffer.getByte((position + 1) % getCapacityBytes(), 0));
+    /** Returns {@code byteCount} bytes of an entry from {@code offset} on. */
+    byte[] readBytes(long number, int offset, int byteCount) {
+        long capacityBytes = getCapacityBytes();
+        long start = (getPosition(number) + offset) % capacityBytes;
+        byte[] bytes = new byte[byteCount];
+        int headLength = (int) Math.min(byteCount, capacityBytes - start);
+        buffer.getBytes(start, 0, bytes, 0, headLength);
+        if (headLength < byteCount) {
+            buffer.getBytes(0, 0, bytes, headLength, byteCount - headLength);
+        }
+        return bytes;
     }
 
     /** Returns the bytes of an entry from {@code offset} on. */
     byte[] readTail(long number, int offset) {
-        long position = getPosition(number) + offset;
-        byte[] bytes = new byte[(int) (getPosition(number + 1) - position)];
-        int headLength = (int) Math.min(bytes.length, getCapacityBytes() - position % getCapacityBytes());
-        buffer.getBytes(position % getCapacityBytes(), 0, bytes, 0, headLength);
-        buffer.getBytes(0, 0, bytes, headLength, bytes.length - headLength);
-        return bytes;
+        return readBytes(number, offset, (int) (getPosition(number + 1) - getPosition(number) - offset));
     }
 
     private long getPosition(long number) {

@@ -28,6 +28,7 @@ import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.events.ChangeFeed;
+import org.keelfs.metadata.table.RowBudget;
 
 /** Reads the change feed. The first read of a path starts the recording of its events, which is the only edit of these queries. */
 public final class FeedCalls {
@@ -36,7 +37,6 @@ public final class FeedCalls {
 
     static final int MAX_PAGE_EVENT_COUNT = 1000;
     private static final int MAX_PAGE_BYTES = 256 << 10;
-    private static final int MAX_SCANNED_EVENT_COUNT = 16_384;
     private static final int MAX_PATH_BYTES = 4096;
     private static final Set<String> INVALID_NAMES = Set.of(".", "..", ".snapshot");
 
@@ -187,14 +187,18 @@ public final class FeedCalls {
         long afterTxid = Math.clamp(requestedTxid, feed.getCompleteAfterTxid(watchId), newestTxid);
         long lastEventTxid = feed.getLastEventTxid(watchId);
         long txid = Math.max(afterTxid, feed.getOldestTxid() - 1);
-        long endTxid = Math.min(lastEventTxid, txid + MAX_SCANNED_EVENT_COUNT);
         List<byte[]> events = new ArrayList<>();
         int byteCount = 0;
-        while (txid < endTxid && events.size() < MAX_PAGE_EVENT_COUNT && byteCount < MAX_PAGE_BYTES) {
-            byte[] event = feed.findEvent(++txid, watchId);
-            if (event != null) {
-                events.add(event);
-                byteCount += event.length;
+        try (RowBudget budget = RowBudget.openPage()) {
+            while (txid < lastEventTxid
+                    && events.size() < MAX_PAGE_EVENT_COUNT
+                    && byteCount < MAX_PAGE_BYTES
+                    && !budget.isExhausted()) {
+                byte[] event = feed.findEvent(++txid, watchId);
+                if (event != null) {
+                    events.add(event);
+                    byteCount += event.length;
+                }
             }
         }
         return new ChangeRange(afterTxid, txid >= lastEventTxid ? newestTxid : txid, newestTxid, events, filter);

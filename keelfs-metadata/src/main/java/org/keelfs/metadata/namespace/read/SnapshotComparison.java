@@ -9,7 +9,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -23,6 +25,7 @@ import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees.Entry;
 import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.table.RowBudget;
 
 /**
  * Compares a directory in an earlier snapshot with a later snapshot or the live tree, depth first and a slice at a time. It follows the
@@ -31,9 +34,6 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 final class SnapshotComparison {
     /** The heap that a difference takes beyond its paths, roughly. */
     private static final int DIFFERENCE_BYTES = 96;
-
-    /** A search for the other path of an inode costs about as much as reading this many rows. */
-    private static final int PATH_SEARCH_ROW_COUNT = 16;
 
     /** A directory of the earlier snapshot, which has been compared up to {@code lastName}. */
     private static final class Level {
@@ -63,8 +63,11 @@ final class SnapshotComparison {
     private final int laterId;
     private final Deque<Level> levels = new ArrayDeque<>();
     private final List<Difference> differences = new ArrayList<>();
+
+    /** Whether the later state has each inode below the scope, as far as this slice has asked. */
+    private final Map<Integer, Boolean> laterPresenceByInode = new HashMap<>();
+
     private long resultBytes;
-    private int sliceRowCount;
 
     /** Both states have the directory {@code scope}. {@code cursor} is empty, or from {@link #getCursor}. */
     SnapshotComparison(
@@ -126,21 +129,27 @@ final class SnapshotComparison {
                 level.batchEnd = level.lastName;
             }
         }
-        sliceRowCount = 0;
-        while (!isFinished() && sliceRowCount < SnapshotListings.SLICE_ROW_COUNT) {
-            Level level = levels.getLast();
-            if (!level.pendingEntries.isEmpty()) {
-                compareNextName(level);
-            } else if (level.batchEnd == null) {
-                levels.removeLast();
-            } else {
-                level.lastName = level.batchEnd;
-                SnapshotTrees.Batch batch = trees.readChangedBatch(level.directory, level.lastName, earlierId, laterId);
-                level.pendingEntries.addAll(batch.entries());
-                level.batchEnd = batch.lastName();
-                // Half, so that every slice gets beyond its first batch.
-                sliceRowCount += Math.min(batch.rowCount(), SnapshotListings.SLICE_ROW_COUNT / 2);
+        laterPresenceByInode.clear();
+        try (RowBudget budget = RowBudget.openSlice()) {
+            while (!isFinished() && !budget.isExhausted()) {
+                compareStep(levels.getLast());
             }
+        }
+    }
+
+    /** Advances the cursor, so that a slice of one step makes progress too. */
+    private void compareStep(Level level) throws ClientException {
+        if (level.pendingEntries.isEmpty() && level.batchEnd != null) {
+            SnapshotTrees.Batch batch = trees.readChangedBatch(level.directory, level.batchEnd, earlierId, laterId);
+            level.pendingEntries.addAll(batch.entries());
+            level.batchEnd = batch.lastName();
+        }
+        if (!level.pendingEntries.isEmpty()) {
+            compareNextName(level);
+        } else if (level.batchEnd == null) {
+            levels.removeLast();
+        } else {
+            level.lastName = level.batchEnd;
         }
     }
 
@@ -154,14 +163,12 @@ final class SnapshotComparison {
             earlierChild = entry.isValidAt(earlierId) ? entry.inode() : earlierChild;
             laterChild = entry.isValidAt(laterId) ? entry.inode() : laterChild;
         }
-        sliceRowCount++;
         if (StagingGuard.isStagingName(level.lastName)) {
             return;
         }
         String path = level.pathPrefix + new String(level.lastName, UTF_8);
         if (laterChild != earlierChild) {
             reportDirectory(level);
-            sliceRowCount += PATH_SEARCH_ROW_COUNT;
             if (laterChild != 0 && !isReportedAsRename(laterChild)) {
                 addDifference(Kind.CREATED, level.directory, laterChild, path, null);
             }
@@ -180,7 +187,6 @@ final class SnapshotComparison {
         if (targetPath == null) {
             return false;
         }
-        sliceRowCount += 2 * targetPath.size();
         for (Entry entry : targetPath) {
             permissions.checkAccess(user, trees.getView(entry.directory(), laterId), READ | EXECUTE);
         }
@@ -197,10 +203,10 @@ final class SnapshotComparison {
         if (sourcePath == null) {
             return false;
         }
-        sliceRowCount += 2 * sourcePath.size();
         // A directory that has kept its entry is in the later state if its parent is.
         return sourcePath.stream()
-                .allMatch(entry -> entry.isValidAt(laterId) || trees.findPath(scope, entry.inode(), laterId) != null);
+                .allMatch(entry -> entry.isValidAt(laterId)
+                        || trees.isWithin(entry.inode(), scope, laterId, laterPresenceByInode));
     }
 
     /** Compares an inode that both states have. */

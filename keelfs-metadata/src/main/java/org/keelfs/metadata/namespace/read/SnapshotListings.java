@@ -23,14 +23,13 @@ import org.keelfs.metadata.namespace.snapshot.DirectorySnapshot;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.table.RowBudget;
 
 /**
  * Reads the directories of snapshots. Any number of a directory's entries can belong to other snapshots or to the live tree, so the work
  * runs in slices. What a slice has found stays valid while its snapshot exists.
  */
 final class SnapshotListings {
-    static final int SLICE_ROW_COUNT = 4096;
-
     interface StatusFactory {
         FileStatus createStatus(int view, ByteString name);
     }
@@ -75,27 +74,19 @@ final class SnapshotListings {
             return listSnapshots(inodes.getLiveInode(path.getInode()), startAfter);
         }
         Scan scan = resumeScan(call, snapshot, path, startAfter);
-        int rowCount = 0;
-        while (!scan.cursors().isEmpty() && scan.entries().size() <= pageSize) {
-            if (rowCount >= SLICE_ROW_COUNT) {
-                if (call != null) {
-                    scans.holdCall(call, scan);
+        try (RowBudget budget = RowBudget.openSlice()) {
+            while (!scan.cursors().isEmpty() && scan.entries().size() <= pageSize) {
+                if (budget.isExhausted()) {
+                    if (call != null) {
+                        scans.holdCall(call, scan);
+                    }
+                    return new DirectoryListing(List.of(), DirectoryTree.UNKNOWN_COUNT);
                 }
-                return new DirectoryListing(List.of(), DirectoryTree.UNKNOWN_COUNT);
+                readBatch(scan);
             }
-            rowCount += readBatch(scan);
         }
 
-        List<FileStatus> statuses = new ArrayList<>();
-        int blockBudget = pageSize;
-        while (statuses.size() < Math.min(scan.entries().size(), pageSize) && blockBudget > 0) {
-            SnapshotTrees.Entry entry = scan.entries().get(statuses.size());
-            FileStatus status = statusFactory.createStatus(
-                    trees.getView(entry.inode(), snapshot.id()), ByteString.copyFrom(entry.name()));
-            statuses.add(status);
-            blockBudget -=
-                    status.locations() == null ? 0 : status.locations().blocks().size();
-        }
+        List<FileStatus> statuses = createStatuses(scan, statusFactory);
         // The count of children includes a staging root, so it must not announce a page after the last one.
         int followingCount = startAfter.length == 0 && !scan.cursors().isEmpty()
                 ? inodes.getChildCount(path.getInode())
@@ -111,24 +102,50 @@ final class SnapshotListings {
         }
         permissions.checkAccess(call.getUser(), path.getInode(), READ | EXECUTE);
         Scan scan = resumeScan(call, snapshot, path, new byte[0]);
-        for (int rowCount = 0; !scan.cursors().isEmpty(); ) {
-            if (rowCount >= SLICE_ROW_COUNT) {
-                scans.holdCall(call, scan);
-                return false;
-            }
-            rowCount += readBatch(scan);
-            for (SnapshotTrees.Entry entry : scan.entries()) {
-                if (inodes.isDirectory(entry.inode())) {
-                    int view = trees.getView(entry.inode(), snapshot.id());
-                    permissions.checkAccess(call.getUser(), view, READ | EXECUTE);
-                    if (inodes.getUsageBelow(view).directoryCount() > 0) {
-                        scan.cursors().push(new Cursor(entry.inode(), new byte[0]));
-                    }
+        try (RowBudget budget = RowBudget.openSlice()) {
+            while (!scan.cursors().isEmpty() || !scan.entries().isEmpty()) {
+                if (budget.isExhausted()) {
+                    scans.holdCall(call, scan);
+                    return false;
+                }
+                if (scan.entries().isEmpty()) {
+                    readBatch(scan);
+                } else {
+                    checkEntry(call, scan, scan.entries().removeFirst().inode());
                 }
             }
-            scan.entries().clear();
         }
         return true;
+    }
+
+    private void checkEntry(Call call, Scan scan, int inode) throws ClientException {
+        if (inodes.isDirectory(inode)) {
+            int view = trees.getView(inode, scan.snapshotId());
+            permissions.checkAccess(call.getUser(), view, READ | EXECUTE);
+            if (inodes.getUsageBelow(view).directoryCount() > 0) {
+                scan.cursors().push(new Cursor(inode, new byte[0]));
+            }
+        }
+    }
+
+    /** Returns the statuses of the first entries of {@code scan}, at least one if it has any. */
+    private List<FileStatus> createStatuses(Scan scan, StatusFactory statusFactory) {
+        List<FileStatus> statuses = new ArrayList<>();
+        int blockBudget = pageSize;
+        try (RowBudget budget = RowBudget.openPage()) {
+            while (statuses.size() < Math.min(scan.entries().size(), pageSize)
+                    && blockBudget > 0
+                    && !budget.isExhausted()) {
+                SnapshotTrees.Entry entry = scan.entries().get(statuses.size());
+                FileStatus status = statusFactory.createStatus(
+                        trees.getView(entry.inode(), scan.snapshotId()), ByteString.copyFrom(entry.name()));
+                statuses.add(status);
+                blockBudget -= status.locations() == null
+                        ? 0
+                        : status.locations().blocks().size();
+            }
+        }
+        return statuses;
     }
 
     private DirectoryListing listSnapshots(int root, byte[] startAfter) {
@@ -158,8 +175,8 @@ final class SnapshotListings {
                 new ArrayList<>());
     }
 
-    /** Advances the first cursor, adds the snapshot's entries that it passes, and returns the number of rows read. */
-    private int readBatch(Scan scan) {
+    /** Advances the first cursor, and adds the snapshot's entries that it passes. */
+    private void readBatch(Scan scan) {
         Cursor cursor = scan.cursors().pop();
         SnapshotTrees.Batch batch = trees.readBatch(cursor.directory(), cursor.startAfter());
         batch.entries().stream()
@@ -169,6 +186,5 @@ final class SnapshotListings {
         if (lastName != null) {
             scan.cursors().push(new Cursor(cursor.directory(), lastName));
         }
-        return batch.rowCount();
     }
 }

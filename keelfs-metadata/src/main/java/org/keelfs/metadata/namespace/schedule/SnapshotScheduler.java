@@ -57,6 +57,7 @@ public final class SnapshotScheduler {
     private final Map<Long, String> errorsByFileId = new HashMap<>();
     private int remainingCost;
     private boolean passRunning;
+    private boolean quorumReached = true;
     private boolean closed;
 
     public SnapshotScheduler(CallSupport support, EventLoop loop, Clock clock) {
@@ -112,13 +113,18 @@ public final class SnapshotScheduler {
         }
     }
 
+    /** Called when the server loses or regains its journal majority. Without one, a pass would only add records to undo. */
+    public void setQuorumReached(boolean quorumReached) {
+        this.quorumReached = quorumReached;
+    }
+
     public void close() {
         closed = true;
     }
 
     private void runSlice(long firstFileId) {
         passRunning = false;
-        if (closed || support.cluster().replicas().findSafeModeReason() != null) {
+        if (closed || !quorumReached || support.cluster().replicas().findSafeModeReason() != null) {
             return;
         }
         remainingCost = SLICE_COST;

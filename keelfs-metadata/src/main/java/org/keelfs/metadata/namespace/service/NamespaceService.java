@@ -175,6 +175,7 @@ public final class NamespaceService implements AutoCloseable {
         writeHandlers.setQuorumReached(quorumReached);
         treeHandlers.setQuorumReached(quorumReached);
         servingClock.setQuorumReached(quorumReached);
+        snapshotScheduler.setQuorumReached(quorumReached);
     }
 
     /** Appends an edit on the server's own account, also in safe mode. */

@@ -39,6 +39,7 @@ final class TreeHandlers implements AutoCloseable {
     private final TrashEmptier trashEmptier;
     private final OwnershipCollector ownershipCollector;
     private boolean reclaimScheduled;
+    private boolean quorumReached = true;
     private boolean closed;
 
     TreeHandlers(CallHandlers handlers, CallSupport support, SubtreeChecks subtreeChecks, EventLoop loop, Clock clock) {
@@ -67,6 +68,7 @@ final class TreeHandlers implements AutoCloseable {
     }
 
     void setQuorumReached(boolean quorumReached) {
+        this.quorumReached = quorumReached;
         trashEmptier.setQuorumReached(quorumReached);
     }
 
@@ -84,7 +86,7 @@ final class TreeHandlers implements AutoCloseable {
         reclaimScheduled = true;
         loop.schedule(RECLAIM_INTERVAL, () -> {
             reclaimScheduled = false;
-            if (!closed && support.cluster().replicas().findSafeModeReason() == null) {
+            if (!closed && quorumReached && support.cluster().replicas().findSafeModeReason() == null) {
                 support.edits()
                         .appendServerEdit(NamespaceEdit.newBuilder()
                                 .setReclaim(ReclaimEdit.newBuilder().setInNameOrder(true)));

@@ -25,6 +25,8 @@ public final class DirectorySnapshotState {
     private final RetainedBlocks retainedBlocks;
     private final SavedReplicas savedReplicas;
     private final SavedBlockLists blockLists;
+    private final HolderIndex copyIndex;
+    private final HolderIndex entryIndex;
     private final SnapshotTrees trees;
     private final List<RowAllocator> allocators;
 
@@ -37,7 +39,9 @@ public final class DirectorySnapshotState {
         retainedBlocks = new RetainedBlocks(memory, blocks.getUndoLog());
         savedReplicas = new SavedReplicas(memory, inodes, blocks, catalog, retainedBlocks);
         blockLists = new SavedBlockLists(inodes, blocks, catalog, history, retainedBlocks, savedReplicas);
-        trees = new SnapshotTrees(tree, catalog, history, entries);
+        copyIndex = new HolderIndex(blocks.getUndoLog());
+        entryIndex = new HolderIndex(blocks.getUndoLog());
+        trees = new SnapshotTrees(tree, catalog, history, entries, copyIndex, entryIndex);
         allocators = List.of(
                 names.getAllocator(),
                 history.getAllocator(),
@@ -60,6 +64,14 @@ public final class DirectorySnapshotState {
 
     public SavedBlockLists getBlockLists() {
         return blockLists;
+    }
+
+    public HolderIndex getCopyIndex() {
+        return copyIndex;
+    }
+
+    public HolderIndex getEntryIndex() {
+        return entryIndex;
     }
 
     public SnapshotTrees getTrees() {
@@ -109,5 +121,34 @@ public final class DirectorySnapshotState {
     public void indexRows() {
         catalog.indexRows();
         retainedBlocks.indexRows();
+        indexCopies();
+        indexEntries();
+    }
+
+    private void indexCopies() {
+        SavedInodes saved = inodes.getSavedInodes();
+        for (int row = saved.getAllocator().getHighestRow(); row > 0; row--) {
+            int copy = InodeTable.getSavedView(row);
+            if (HolderIndex.isSampled(copy) && saved.findCopy(row) != 0) {
+                copyIndex.addRow(
+                        inodes.getLiveInode(copy),
+                        saved.getField(copy, SavedInodes.Field.HOLDER_ID),
+                        copy,
+                        saved.getField(copy, SavedInodes.Field.OLDER));
+            }
+        }
+    }
+
+    /** A free row has no older one, so the index omits it. */
+    private void indexEntries() {
+        for (int entry = entries.getAllocator().getHighestRow(); entry > 0; entry--) {
+            if (HolderIndex.isSampled(entry)) {
+                entryIndex.addRow(
+                        entries.getField(entry, RetainedEntries.Field.INODE),
+                        entries.getField(entry, RetainedEntries.Field.HOLDER_ID),
+                        entry,
+                        entries.getField(entry, RetainedEntries.Field.OLDER_OF_INODE));
+            }
+        }
     }
 }

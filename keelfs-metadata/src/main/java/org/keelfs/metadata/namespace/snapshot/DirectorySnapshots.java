@@ -9,6 +9,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -72,6 +74,7 @@ public final class DirectorySnapshots {
     private static final class Root {
         final NavigableMap<Integer, DirectorySnapshot> snapshotsById = new ConcurrentSkipListMap<>();
         final NavigableMap<byte[], DirectorySnapshot> snapshotsByName = new ConcurrentSkipListMap<>(Arrays::compare);
+        final IntSet deletedIds = new IntOpenHashSet(0);
         int row;
     }
 
@@ -217,6 +220,10 @@ public final class DirectorySnapshots {
         int row = allocateRow(directory, ROOT_KIND);
         inodes.setSnapshotRoot(directory, true);
         indexRow(row);
+        undoLog.addAction(() -> {
+            rootsByInode.remove(directory);
+            rootsByAncestor = null;
+        });
         if (rootsByAncestor != null) {
             addToAncestors(rootsByAncestor, directory);
         }
@@ -227,14 +234,14 @@ public final class DirectorySnapshots {
         if (!getSnapshots(directory).isEmpty()) {
             throw new IllegalStateException("inode " + directory + " has snapshots");
         }
-        undoLog.addAction(this::indexRows);
-        for (int id : deletedIds) {
-            if (rows.getInt(rowsById.get(id), ROOT) == directory) {
-                rows.putInt(rowsById.get(id), ROOT, 0);
-            }
-        }
+        Root root = getRoot(directory);
+        undoLog.addAction(() -> {
+            rootsByInode.put(directory, root);
+            rootsByAncestor = null;
+        });
+        root.deletedIds.forEach(id -> rows.putInt(rowsById.get(id), ROOT, 0));
         inodes.setSnapshotRoot(directory, false);
-        freeRow(getRoot(directory).row);
+        freeRow(root.row);
         rootsByInode.remove(directory);
         rootsByAncestor = null;
     }
@@ -256,30 +263,28 @@ public final class DirectorySnapshots {
         rows.putLong(row, CREATION_TIME, creationMillis);
         rows.putInt(row, SCHEDULED, scheduled ? 1 : 0);
         setName(row, name);
-        indexRow(row);
+        indexSnapshot(row);
         return id;
     }
 
     public void renameSnapshot(int id, String newName) {
-        int row = unindexSnapshot(id);
+        int row = unindexSnapshot(requireLiveId(id));
         setName(row, newName);
         rows.putInt(row, SCHEDULED, 0);
-        indexRow(row);
+        indexSnapshot(row);
     }
 
     /** Ends a snapshot. Its row stays until {@link #freeDeletedSnapshot}. */
     public void deleteSnapshot(int id) {
-        int row = unindexSnapshot(id);
+        int row = unindexSnapshot(requireLiveId(id));
         setName(row, "");
         rows.putInt(row, KIND, DELETED_KIND);
-        indexRow(row);
+        indexSnapshot(row);
     }
 
     /** Frees the row of a deleted snapshot whose lists are empty. */
     public void freeDeletedSnapshot(int id) {
-        undoLog.addAction(this::indexRows);
-        freeRow(rowsById.remove(id));
-        deletedIds.remove(id);
+        freeRow(unindexSnapshot(id));
     }
 
     public int getListHead(int id, HeldList list) {
@@ -306,7 +311,7 @@ public final class DirectorySnapshots {
         return rows;
     }
 
-    /** Derives the maps after a load or an undo. */
+    /** Derives the maps after a load. */
     void indexRows() {
         rootsByInode.clear();
         rowsById.clear();
@@ -338,20 +343,43 @@ public final class DirectorySnapshots {
         } else if (kind == DELETED_KIND) {
             rowsById.put(id, row);
             deletedIds.add(id);
+            if (rootInode != 0) {
+                rootsByInode
+                        .computeIfAbsent(rootInode, _ -> new Root())
+                        .deletedIds
+                        .add(id);
+            }
         }
     }
 
-    /** Returns the snapshot's row. */
+    /** Call it after the changes of {@code row}, so that an undo finds the row as it was indexed. */
+    private void indexSnapshot(int row) {
+        indexRow(row);
+        undoLog.addAction(() -> unindexSnapshot(rows.getInt(row, ID)));
+    }
+
+    /** Returns the row of the snapshot {@code id}, which may be deleted. Call it before that row changes. */
     private int unindexSnapshot(int id) {
-        DirectorySnapshot snapshot = requireNonNull(findSnapshot(id), "the edited snapshot does not exist");
-        undoLog.addAction(this::indexRows);
-        getRoot(snapshot.root()).snapshotsById.remove(id);
-        getRoot(snapshot.root()).snapshotsByName.remove(snapshot.name().getBytes(UTF_8));
-        return rowsById.get(id);
+        int row = rowsById.remove(id);
+        undoLog.addAction(() -> indexRow(row));
+        deletedIds.remove(id);
+        Root root = rootsByInode.get(rows.getInt(row, ROOT));
+        if (root != null) {
+            root.deletedIds.remove(id);
+            DirectorySnapshot snapshot = root.snapshotsById.remove(id);
+            if (snapshot != null) {
+                root.snapshotsByName.remove(snapshot.name().getBytes(UTF_8));
+            }
+        }
+        return row;
+    }
+
+    private int requireLiveId(int id) {
+        return requireNonNull(findSnapshot(id), "the edited snapshot does not exist")
+                .id();
     }
 
     private int allocateRow(int root, int kind) {
-        undoLog.addAction(this::indexRows);
         int row = allocator.allocateRow();
         rows.putInt(row, ROOT, root);
         rows.putInt(row, KIND, kind);

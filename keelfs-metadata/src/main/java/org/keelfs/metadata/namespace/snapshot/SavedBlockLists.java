@@ -86,6 +86,14 @@ public final class SavedBlockLists {
         return Math.max(endsEmpty ? count - 1 : count, newest == 0 ? 0 : saved.getField(newest, SHARED_BLOCK_COUNT));
     }
 
+    public int countCopies(int file) {
+        int copyCount = 0;
+        for (int copy = findNewestCopy(file); copy != 0; copy = saved.getField(copy, OLDER)) {
+            copyCount++;
+        }
+        return copyCount;
+    }
+
     /** Returns the bytes of all replicas that {@code copy} has and the newer states of its file lack. */
     public long getRetainedBytes(int copy) {
         return inodes.isDirectory(copy)

@@ -17,9 +17,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +54,19 @@ public final class SnapshotTrees {
      * The entries of a range of names, in order.
      *
      * @param lastName the end of the range, or null if it reaches the end of the directory
-     * @param rowCount the number of rows that were read
      */
     @SuppressWarnings("ArrayRecordComponent") // Batches are not compared, and their names not changed.
-    public record Batch(List<Entry> entries, byte @Nullable [] lastName, int rowCount) {}
+    public record Batch(List<Entry> entries, byte @Nullable [] lastName) {}
+
+    /** The result of {@link #findNewestSnapshot(int)} for {@code inode}. It holds until a snapshot is taken or deleted, or the inode freed. */
+    public record NewestSnapshot(int inode, int snapshotId) {
+        public static final NewestSnapshot NONE = new NewestSnapshot(0, 0);
+    }
 
     private record Search(int inode, int firstId, int lastId) {}
+
+    /** The retained entries of {@code inode} from {@code entry} on, or all of them for 0, that a search has yet to follow. */
+    private record PendingEntries(int inode, int entry, int firstId, int lastId) {}
 
     private final DirectoryTree tree;
     private final InodeTable inodes;
@@ -66,14 +74,24 @@ public final class SnapshotTrees {
     private final DirectorySnapshots snapshots;
     private final InodeHistory history;
     private final RetainedEntries entries;
+    private final HolderIndex copyIndex;
+    private final HolderIndex entryIndex;
 
-    SnapshotTrees(DirectoryTree tree, DirectorySnapshots snapshots, InodeHistory history, RetainedEntries entries) {
+    SnapshotTrees(
+            DirectoryTree tree,
+            DirectorySnapshots snapshots,
+            InodeHistory history,
+            RetainedEntries entries,
+            HolderIndex copyIndex,
+            HolderIndex entryIndex) {
         this.tree = tree;
         this.inodes = tree.getInodes();
         this.saved = inodes.getSavedInodes();
         this.snapshots = snapshots;
         this.history = history;
         this.entries = entries;
+        this.copyIndex = copyIndex;
+        this.entryIndex = entryIndex;
     }
 
     /** Returns the newest snapshot that has {@code inode}, or 0. */
@@ -83,35 +101,72 @@ public final class SnapshotTrees {
 
     /** Returns the newest snapshot from {@code firstId} to {@code lastId} that has {@code inode}, or 0. */
     public int findNewestSnapshot(int inode, int firstId, int lastId) {
-        int newestId = 0;
-        Queue<Search> searches = new ArrayDeque<>(0);
+        return findNewestSnapshot(inode, firstId, lastId, NewestSnapshot.NONE);
+    }
+
+    /** Like {@link #findNewestSnapshot(int, int, int)}, but does not search above {@code known} again. */
+    public int findNewestSnapshot(int inode, int firstId, int lastId, NewestSnapshot known) {
+        // The newest links are on top, so the first snapshot that is found excludes the rest.
+        Deque<PendingEntries> stack = new ArrayDeque<>(0);
+        int newestId = followLiveLinks(new Search(inode, firstId, lastId), known, stack);
         // The entries of a deleted snapshot can form a cycle with live links until they are reclaimed.
         Set<Search> knownSearches = new HashSet<>();
-        for (Search search = new Search(inode, firstId, lastId); search != null; search = searches.poll()) {
-            int minId = Math.max(search.firstId(), newestId + 1);
-            for (int current = search.inode();
-                    current != 0 && minId <= search.lastId();
-                    current = inodes.getParent(current)) {
-                if (inodes.isSnapshotRoot(current)) {
-                    newestId = Math.max(newestId, snapshots.findNewestId(current, minId, search.lastId()));
-                    minId = Math.max(minId, newestId + 1);
-                }
-                int row = history.findRow(current);
-                for (int entry = history.getField(row, NEWEST_ENTRY);
-                        entry != 0 && entries.getField(entry, HOLDER_ID) >= minId;
-                        entry = entries.getField(entry, OLDER_OF_INODE)) {
-                    Search next = new Search(
-                            entries.getField(entry, DIRECTORY),
-                            Math.max(minId, entries.getField(entry, FIRST_ID)),
-                            Math.min(search.lastId(), entries.getField(entry, HOLDER_ID)));
-                    if (next.firstId() <= next.lastId() && knownSearches.add(next)) {
-                        searches.add(next);
-                    }
+        for (PendingEntries pending = stack.poll(); pending != null; pending = stack.poll()) {
+            int minId = Math.max(pending.firstId(), newestId + 1);
+            if (minId > pending.lastId()) {
+                continue;
+            }
+            int entry = pending.entry() != 0 ? pending.entry() : findNewestEntry(pending.inode(), pending.lastId());
+            if (entry == 0 || entries.getField(entry, HOLDER_ID) < minId) {
+                continue;
+            }
+            int olderEntry = entries.getField(entry, OLDER_OF_INODE);
+            if (olderEntry != 0) {
+                stack.push(new PendingEntries(pending.inode(), olderEntry, minId, pending.lastId()));
+            }
+            Search next = new Search(
+                    entries.getField(entry, DIRECTORY),
+                    Math.max(minId, entries.getField(entry, FIRST_ID)),
+                    Math.min(pending.lastId(), entries.getField(entry, HOLDER_ID)));
+            if (knownSearches.add(next)) {
+                newestId = Math.max(newestId, followLiveLinks(next, known, stack));
+            }
+        }
+        return newestId;
+    }
+
+    /** Returns the newest snapshot of {@code search} that live links reach, or 0, and pushes the retained entries that it passes. */
+    private int followLiveLinks(Search search, NewestSnapshot known, Deque<PendingEntries> stack) {
+        int newestId = 0;
+        int minId = Math.max(search.firstId(), 1);
+        for (int current = search.inode();
+                current != 0 && minId <= search.lastId();
+                current = inodes.getParent(current)) {
+            if (current == known.inode() && known.snapshotId() <= search.lastId()) {
+                return known.snapshotId() >= minId ? known.snapshotId() : newestId;
+            }
+            if (inodes.isSnapshotRoot(current)) {
+                newestId = Math.max(newestId, snapshots.findNewestId(current, minId, search.lastId()));
+                minId = Math.max(minId, newestId + 1);
+            }
+            int row = history.findRow(current);
+            if (row != 0) {
+                if (history.getField(row, NEWEST_ENTRY) != 0) {
+                    stack.push(new PendingEntries(current, 0, minId, search.lastId()));
                 }
                 minId = Math.max(minId, history.getField(row, FIRST_LINK_ID));
             }
         }
         return newestId;
+    }
+
+    /** Returns the newest retained entry of {@code inode} that starts at or before {@code snapshotId}, or 0. Their ranges are disjoint. */
+    private int findNewestEntry(int inode, int snapshotId) {
+        int entry = entryIndex.findStartRow(inode, snapshotId, history.getField(history.findRow(inode), NEWEST_ENTRY));
+        while (entry != 0 && entries.getField(entry, FIRST_ID) > snapshotId) {
+            entry = entries.getField(entry, OLDER_OF_INODE);
+        }
+        return entry;
     }
 
     /** Returns whether the snapshot {@code snapshotId}, or the live tree, has {@code inode}. */
@@ -124,7 +179,8 @@ public final class SnapshotTrees {
     /** Returns the view of {@code inode} in a snapshot that has it. */
     public int getView(int inode, int snapshotId) {
         int view = InodeTable.getUnchangedView(inode);
-        for (int copy = history.getField(history.findRow(inode), NEWEST_SAVED_INODE);
+        for (int copy = copyIndex.findStartRow(
+                        inode, snapshotId, history.getField(history.findRow(inode), NEWEST_SAVED_INODE));
                 copy != 0 && saved.getField(copy, SavedInodes.Field.HOLDER_ID) >= snapshotId;
                 copy = saved.getField(copy, SavedInodes.Field.OLDER)) {
             view = copy;
@@ -152,11 +208,12 @@ public final class SnapshotTrees {
     /** Returns those of {@code liveInodes} whose link, own row or subtree differs between two states. */
     private IntList selectChanged(IntList liveInodes, int earlierId, int laterId) {
         IntList rows = history.findRows(liveInodes);
-        int[] newestCopies = new int[rows.size()];
-        for (int index = 0; index < newestCopies.length; index++) {
-            newestCopies[index] = history.getField(rows.getInt(index), NEWEST_SAVED_INODE);
+        int[] startCopies = new int[rows.size()];
+        for (int index = 0; index < startCopies.length; index++) {
+            startCopies[index] = copyIndex.findStartRow(
+                    liveInodes.getInt(index), laterId, history.getField(rows.getInt(index), NEWEST_SAVED_INODE));
         }
-        int[] holderIds = saved.findHoldersBelow(newestCopies, laterId);
+        int[] holderIds = saved.findHoldersBelow(startCopies, laterId);
         IntList changed = new IntArrayList();
         for (int index = 0; index < holderIds.length; index++) {
             int firstLinkId = history.getField(rows.getInt(index), FIRST_LINK_ID);
@@ -187,7 +244,6 @@ public final class SnapshotTrees {
             byte[] end = found.size() < BATCH_SIZE ? liveEnd : found.getLast().name();
             return (end == null || Arrays.compare(entry.name(), end) <= 0) && found.add(entry);
         });
-        int rowCount = 1 + children.size() + found.size();
         byte[] lastName = found.size() < BATCH_SIZE ? liveEnd : found.getLast().name();
         IntList selected = childFilter.apply(children);
         for (int index = 0; index < selected.size(); index++) {
@@ -198,7 +254,7 @@ public final class SnapshotTrees {
             found.add(entry);
         }
         found.sort(Comparator.comparing(Entry::name, Arrays::compare));
-        return new Batch(found, lastName, rowCount + found.size());
+        return new Batch(found, lastName);
     }
 
     /** Returns the entries that lead from {@code ancestor} down to {@code inode} in a snapshot or the live tree, or null. */
@@ -216,6 +272,25 @@ public final class SnapshotTrees {
             path.add(getEntry(current, snapshotId));
         }
         return path.reversed();
+    }
+
+    /**
+     * Returns whether {@code inode} is at or below {@code ancestor} in a snapshot, or the live tree, that has that ancestor.
+     *
+     * @param knownResults the results for the inodes that earlier calls with the same {@code ancestor} and {@code snapshotId} have passed
+     */
+    public boolean isWithin(int inode, int ancestor, int snapshotId, Map<Integer, Boolean> knownResults) {
+        IntList passedInodes = new IntArrayList();
+        int current = inode;
+        while (current != 0 && current != ancestor && !knownResults.containsKey(current)) {
+            knownResults.put(current, false);
+            passedInodes.add(current);
+            Entry entry = getEntry(current, snapshotId);
+            current = entry.isValidAt(snapshotId) ? entry.directory() : 0;
+        }
+        boolean within = current == ancestor || knownResults.getOrDefault(current, false);
+        passedInodes.forEach(passedInode -> knownResults.put(passedInode, within));
+        return within;
     }
 
     /** Returns the absolute path of {@code inode} in the newest snapshot up to {@code lastId} that has it, or null. */
@@ -236,14 +311,8 @@ public final class SnapshotTrees {
 
     /** Returns the entry that leads to {@code inode} in a snapshot that has it below its root. */
     private Entry getEntry(int inode, int snapshotId) {
-        for (int entry = history.getField(history.findRow(inode), NEWEST_ENTRY);
-                entry != 0;
-                entry = entries.getField(entry, OLDER_OF_INODE)) {
-            if (entries.isValidAt(entry, snapshotId)) {
-                return readEntry(entry);
-            }
-        }
-        return getLiveEntry(inode);
+        int entry = findNewestEntry(inode, snapshotId);
+        return entry != 0 && entries.isValidAt(entry, snapshotId) ? readEntry(entry) : getLiveEntry(inode);
     }
 
     private Entry getLiveEntry(int inode) {

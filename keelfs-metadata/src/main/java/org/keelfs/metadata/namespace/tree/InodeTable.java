@@ -397,7 +397,7 @@ public final class InodeTable {
         return List.of(rows, blobs.getTable(), xattrReferences, aclIds, savedRows);
     }
 
-    static int getSavedView(int savedRow) {
+    public static int getSavedView(int savedRow) {
         return savedRow | SAVED_VIEW_BITS;
     }
 
