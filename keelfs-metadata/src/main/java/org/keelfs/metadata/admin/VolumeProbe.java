@@ -75,7 +75,7 @@ public final class VolumeProbe {
     /** A node of the previous release cannot answer, so its next heartbeat counts instead. */
     private boolean hasAnswered(RosterNode node, Probe probe) {
         NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(node.index());
-        return heartbeat != null && heartbeat.message().getSupportedVersion() < FeatureVersion.REPORT_PROBES
+        return (heartbeat != null && heartbeat.message().getSupportedVersion() < FeatureVersion.REPORT_PROBES)
                 ? heartbeat.receivedNanos() > probe.startListeningNanos()
                 : cluster.accounting().getAnsweredProbeNumber(node) >= probe.number();
     }

@@ -32,7 +32,6 @@ final class FeedWorkload {
     private static final int PAGES_PER_STALL = 32;
 
     private final NamespaceState namespace;
-    private final ReferenceState reference;
 
     /** The committed tree after each record with events, by its last txid. */
     private final Map<Long, NavigableMap<String, String>> treesByTxid = new HashMap<>();
@@ -42,7 +41,6 @@ final class FeedWorkload {
     private int pageCount;
 
     FeedWorkload(ReferenceState reference) {
-        this.reference = reference;
         namespace = reference.state.namespace();
     }
 

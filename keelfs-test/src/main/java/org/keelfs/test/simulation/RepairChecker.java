@@ -102,7 +102,7 @@ final class RepairChecker {
                 server,
                 blockId,
                 node,
-                holders);
+                String.valueOf(holders));
     }
 
     /** Runs after each committed record, and each change of a disk. */

@@ -63,7 +63,7 @@ final class StreamWorkload {
     private final List<StreamModel> streams = new ArrayList<>();
     private final Map<Long, StatusRead> statusReadsByClientId = new HashMap<>();
 
-    private final Map<ClientRequest<?>, Arrival> arrivalsByRequest = new IdentityHashMap<>();
+    private final IdentityHashMap<ClientRequest<?>, Arrival> arrivalsByRequest = new IdentityHashMap<>();
 
     StreamWorkload(SimulatedCluster cluster, ReferenceState reference, List<String> paths) {
         this.reference = reference;

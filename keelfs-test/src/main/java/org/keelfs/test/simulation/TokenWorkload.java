@@ -23,13 +23,11 @@ final class TokenWorkload {
     private static final Credential KERBEROS =
             Credential.newBuilder().setMethod(Credential.Method.KERBEROS).build();
 
-    private final ReferenceState reference;
     private final RandomGenerator random;
     private final List<DelegationToken> validTokens = new ArrayList<>();
     private final List<DelegationToken> cancelledTokens = new ArrayList<>();
 
-    TokenWorkload(ReferenceState reference, RandomGenerator random) {
-        this.reference = reference;
+    TokenWorkload(RandomGenerator random) {
         this.random = random;
     }
 

@@ -120,7 +120,7 @@ final class Workload {
         ObjectWorkload objects =
                 new ObjectWorkload(cluster, reference, random, (client, path) -> createFile(client, path, true));
         DuplicateWorkload duplicates = new DuplicateWorkload(cluster, random);
-        TokenWorkload tokens = new TokenWorkload(reference, random);
+        TokenWorkload tokens = new TokenWorkload(random);
         // They share a client, because the smallest retry cache has eviction marks for only four.
         runClient(
                 createClient(),
