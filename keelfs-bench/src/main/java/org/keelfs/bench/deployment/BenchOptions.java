@@ -97,7 +97,7 @@ public final class BenchOptions extends RunOptions {
 
     /** Returns the directory of the dataset, and calls {@code writer} first unless an earlier run has built it. */
     public Path prepareDataset(DatasetWriter writer) throws IOException {
-        String name = "dataset3-%s-%d-%d-%d-%d"
+        String name = "dataset4-%s-%d-%d-%d-%d"
                         .formatted(
                                 getSystem().name().toLowerCase(Locale.ROOT),
                                 blockCount,

@@ -1,12 +1,15 @@
 package org.keelfs.hdfs.transfer;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -50,8 +53,8 @@ final class PeerMonitor {
     private static final int MAX_WITNESS_COUNT = 8;
     private static final int MAX_ANSWERING_PEER_COUNT = 16_384;
 
-    /** Another storage node's name and data port. */
-    record Peer(String name, InetSocketAddress address) {}
+    /** Another storage node's name and data port. {@code host} is as in the pipeline, and has resolved to {@code address}. */
+    record Peer(String name, String host, InetSocketAddress address) {}
 
     private enum Reachability {
         REACHABLE,
@@ -61,6 +64,10 @@ final class PeerMonitor {
 
     private static final class PeerState {
         Reachability reachability = Reachability.REACHABLE;
+
+        /** Whether the peer's host name now resolves to another address, so that a failure says nothing about the node. */
+        boolean moved;
+
         int slowProbeCount;
         boolean answerOverdue;
         int lateAnswerCount;
@@ -189,8 +196,13 @@ final class PeerMonitor {
     private void publishStatus() {
         DataPathStatus.Builder status = DataPathStatus.newBuilder();
         statesByPeer.forEach((peer, state) -> {
+            if (state.moved) {
+                return;
+            }
             if (state.reachability != Reachability.REACHABLE) {
-                status.addUnreachablePeers(peer.name());
+                status.addUnreachablePeers(peer.name())
+                        .addUnreachableAddresses(
+                                peer.host() + ":" + peer.address().getPort());
             } else if (state.slowProbeCount >= MIN_SLOW_PROBE_COUNT || state.lateAnswerCount >= MIN_LATE_ANSWER_COUNT) {
                 status.addSlowPeers(peer.name());
             }
@@ -240,6 +252,15 @@ final class PeerMonitor {
         }
     }
 
+    private static boolean hasMoved(Peer peer) {
+        try {
+            return !List.of(InetAddress.getAllByName(peer.host()))
+                    .contains(peer.address().getAddress());
+        } catch (UnknownHostException e) {
+            return false;
+        }
+    }
+
     private void runProbe(Peer peer, PeerState state) {
         answeringPeers.remove(peer);
         long startNanos = System.nanoTime();
@@ -265,8 +286,10 @@ final class PeerMonitor {
                 reachability = Reachability.SILENT;
             }
         }
+        boolean moved = reachability != Reachability.REACHABLE && hasMoved(peer);
         boolean changed;
         synchronized (this) {
+            state.moved = moved;
             changed = reachability != state.reachability;
             if (changed && reachability == Reachability.SILENT) {
                 suspicionDeadlineNanos = System.nanoTime() + SUSPICION_DELAY_NANOS;

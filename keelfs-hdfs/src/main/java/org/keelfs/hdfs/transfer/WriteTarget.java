@@ -52,7 +52,7 @@ final class WriteTarget implements AutoCloseable {
         }
         this.encodedRequest = WireFormat.encodeRequest(WireFormat.WRITE_BLOCK, request);
         this.timeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
-        this.peer = new PeerMonitor.Peer(target.getDatanodeUuid(), address);
+        this.peer = new PeerMonitor.Peer(target.getDatanodeUuid(), target.getIpAddr(), address);
         context.peers().recordTarget(peer);
         // The answer to a transfer follows a whole replica and its sync, so it is late on a fast link too.
         boolean lastMember = request.getTargetsCount() == 0

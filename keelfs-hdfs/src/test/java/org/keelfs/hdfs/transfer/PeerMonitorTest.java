@@ -29,6 +29,23 @@ class PeerMonitorTest {
         }
     }
 
+    /** The host of the second peer resolves to another address than the probed one. */
+    @Test
+    void reportsTheAddressOfAnUnreachablePeerUnlessItsHostHasMoved() throws IOException {
+        PeerMonitor monitor = new PeerMonitor(new SocketWatchdog(), DataHandshake.NONE, Runnable::run, () -> 0);
+        try (Socket refusingSocket = new Socket()) {
+            refusingSocket.bind(new InetSocketAddress("127.0.0.1", 0));
+            InetSocketAddress address = (InetSocketAddress) refusingSocket.getLocalSocketAddress();
+
+            monitor.recordFailure(new PeerMonitor.Peer("stopped", "127.0.0.1", address));
+            monitor.recordFailure(new PeerMonitor.Peer("moved", "127.0.0.2", address));
+
+            assertThat(monitor.getStatus().getUnreachablePeersList()).containsExactly("stopped");
+            assertThat(monitor.getStatus().getUnreachableAddressesList())
+                    .containsExactly("127.0.0.1:" + address.getPort());
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void probeThatTimesOutMeansSilenceOnlyWithoutAnAckMeanwhile(boolean acknowledges) throws IOException {
@@ -40,7 +57,9 @@ class PeerMonitorTest {
                 task -> probe.set(Thread.ofPlatform().start(task)),
                 () -> 0);
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            PeerMonitor.Peer peer = new PeerMonitor.Peer("busy", (InetSocketAddress) server.getLocalSocketAddress());
+            PeerMonitor.Peer peer =
+                    new PeerMonitor.Peer("busy", server.getInetAddress().getHostAddress(), (InetSocketAddress)
+                            server.getLocalSocketAddress());
             monitor.recordAnswer(peer);
             monitor.recordFailure(peer);
             try (Socket unanswered = server.accept()) {

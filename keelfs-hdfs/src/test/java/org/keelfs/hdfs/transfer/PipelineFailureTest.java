@@ -142,8 +142,8 @@ final class PipelineFailureTest extends DataTransferTestBase {
         Queue<Runnable> probes = new ArrayDeque<>();
         PeerMonitor monitor = new PeerMonitor(watchdog, DataHandshake.NONE, probes::add, () -> 0);
         for (int checkCount = 0; checkCount < 6; checkCount++) {
-            monitor.isSilent(new PeerMonitor.Peer("middle", addresses.get(1)), false);
-            monitor.isSilent(new PeerMonitor.Peer("last", addresses.get(2)), true);
+            monitor.isSilent(new PeerMonitor.Peer("middle", "127.0.0.1", addresses.get(1)), false);
+            monitor.isSilent(new PeerMonitor.Peer("last", "127.0.0.1", addresses.get(2)), true);
             while (!probes.isEmpty()) {
                 probes.remove().run();
             }

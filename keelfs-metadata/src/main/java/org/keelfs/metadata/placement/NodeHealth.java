@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.membership.Liveness;
@@ -33,7 +32,7 @@ public final class NodeHealth implements AutoCloseable {
     private final Roster roster;
     private final Liveness liveness;
     private final ClientFailures clientFailures = new ClientFailures();
-    private final AddressChanges addressChanges = new AddressChanges();
+
     private final EventLoop applyLoop;
     private volatile Evaluation evaluation = new Evaluation(new Suspicion[0], new String[0], Set.of());
     private Cancellable timer = () -> {};
@@ -109,17 +108,10 @@ public final class NodeHealth implements AutoCloseable {
             ipAddresses[node.index()] = ipAddress.isEmpty() ? node.address().host() : ipAddress;
             if (heartbeat != null && liveness.isResponsive(node.index())) {
                 heartbeatsByNode.put(node.index(), heartbeat);
-                if (!ipAddress.isBlank()) {
-                    addressChanges.recordAddress(
-                            node.index(),
-                            new NodeAddress(ipAddress, node.address().port()),
-                            liveness.getListeningNanos());
-                }
             }
         }
         @Nullable
-        Suspicion[] suspicions = new SuspicionPolicy(
-                        roster, heartbeatsByNode, addressChanges, liveness.getListeningNanos())
+        Suspicion[] suspicions = new SuspicionPolicy(roster, heartbeatsByNode, liveness.getListeningNanos())
                 .findSuspicions(clientFailures);
         logChanges(suspicions);
         Set<String> unreachableNames = new HashSet<>();

@@ -1,6 +1,7 @@
 package org.keelfs.metadata.placement;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -29,19 +30,16 @@ final class SuspicionPolicy {
 
     private final Roster roster;
     private final Int2ObjectMap<NodeHeartbeat> heartbeatsByNode;
-    private final AddressChanges addressChanges;
+
     private final long nowNanos;
     private final @Nullable Suspicion[] suspicions;
 
     /** {@code nowNanos} is the listening time. */
-    SuspicionPolicy(
-            Roster roster,
-            Int2ObjectMap<NodeHeartbeat> heartbeatsByNode,
-            AddressChanges addressChanges,
-            long nowNanos) {
+    SuspicionPolicy(Roster roster, Int2ObjectMap<NodeHeartbeat> heartbeatsByNode, long nowNanos) {
+
         this.roster = roster;
         this.heartbeatsByNode = heartbeatsByNode;
-        this.addressChanges = addressChanges;
+
         this.nowNanos = nowNanos;
         this.suspicions = new Suspicion[roster.getNodeCount()];
     }
@@ -58,8 +56,7 @@ final class SuspicionPolicy {
                 Suspicion.Cause.LATE_HEARTBEAT,
                 this::isHeartbeatLate,
                 node -> "no heartbeat for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos(node)) + " ms");
-        suspectByLinks(
-                Suspicion.Cause.UNREACHABLE, DataPathStatus::getUnreachablePeersList, "no data connection to or from ");
+        suspectByLinks(Suspicion.Cause.UNREACHABLE, this::listUnreachablePeers, "no data connection to or from ");
         suspectByDelay(Suspicion.Cause.SLOW_PROCESS, DataPathStatus::getSchedulingDelayMillis, "scheduling delay ");
         suspectByLinks(
                 Suspicion.Cause.SLOW_NETWORK, DataPathStatus::getSlowPeersList, "slow data connections to or from ");
@@ -80,6 +77,21 @@ final class SuspicionPolicy {
         return suspicions;
     }
 
+    /** Leaves out the failures of an address that its node no longer has. */
+    private List<String> listUnreachablePeers(DataPathStatus status) {
+        List<String> names = new ArrayList<>();
+        for (int index = 0; index < status.getUnreachablePeersCount(); index++) {
+            RosterNode peer = roster.findNode(status.getUnreachablePeers(index));
+            if (peer != null
+                    && (index >= status.getUnreachableAddressesCount()
+                            || status.getUnreachableAddresses(index)
+                                    .equals(peer.address().toString()))) {
+                names.add(peer.name());
+            }
+        }
+        return names;
+    }
+
     private void suspectByLinks(
             Suspicion.Cause cause, Function<DataPathStatus, List<String>> peerNames, String detailPrefix) {
         LinkFailures links = new LinkFailures();
@@ -88,7 +100,7 @@ final class SuspicionPolicy {
                 RosterNode peer = roster.findNode(name);
                 if (peer != null
                         && isEstablished(peer.index())
-                        && !addressChanges.hasRecentChange(peer.index(), nowNanos)
+
                         // If most nodes have died, none of them is suspected.
                         && !isHeartbeatLate(peer.index())
                         && suspicions[node] == null

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Lets the repair of a frequently appended block finish (P5). An append cancels its block's copies, and not every client adds a
- * pipeline member. So once that has happened, the next append waits for the next copy. Called on the apply thread.
+ * pipeline member. So once that has happened, the next append waits for the next copy. If that takes too long, it starts a new block. Called on the apply thread.
  */
 final class AppendHolds {
     /** Below the 30 s for which a call may wait. */
@@ -52,6 +52,12 @@ final class AppendHolds {
             repair.startNanos = cluster.nowNanos();
         }
         return mayHold(repair) && repair.callbacks.add(callback);
+    }
+
+    /** Returns false if an append has waited in vain for the block's repair, which is still running. */
+    boolean mayReopenBlock(long blockId) {
+        InterruptedRepair repair = repairsByBlockId.get(blockId);
+        return repair == null || !repair.hasHeld || mayHold(repair) || !isRepairRunning(blockId);
     }
 
     /** Called while the block is still closed. */

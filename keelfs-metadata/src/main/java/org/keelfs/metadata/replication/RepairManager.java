@@ -153,6 +153,11 @@ public final class RepairManager implements AutoCloseable {
         return appendHolds.tryHoldAppend(blockId, callback) || lateReportHolds.tryHoldAppend(blockId, callback);
     }
 
+    /** Returns false if an append must start a new block, so that the repair of the closed block can finish. */
+    public boolean mayReopenBlock(long blockId) {
+        return appendHolds.mayReopenBlock(blockId);
+    }
+
     public Balancer getBalancer() {
         return balancer;
     }

@@ -88,7 +88,8 @@ final class BlockServices implements AutoCloseable {
                         state.locations(),
                         placement,
                         recovery,
-                        repair::tryHoldAppend));
+                        repair::tryHoldAppend,
+                        repair::mayReopenBlock));
     }
 
     /** The warm-up uses it too, because compiled code depends on the class of each lambda that it has called. */

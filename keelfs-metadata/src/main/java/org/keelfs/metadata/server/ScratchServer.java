@@ -157,7 +157,14 @@ public final class ScratchServer implements AutoCloseable {
                         new ReplicaVerifier(orders)),
                 new LivePipelinePlacement(placement, health),
                 new LiveOpenBlockOperations(
-                        state.roster(), liveness, accounting, state.locations(), placement, recovery, (_, _) -> false));
+                        state.roster(),
+                        liveness,
+                        accounting,
+                        state.locations(),
+                        placement,
+                        recovery,
+                        (_, _) -> false,
+                        _ -> true));
         ClusterSecret secret = new ClusterSecret(
                 runtime.createRandom().longs(2).boxed().toList().toString());
         BlockTokens tokens = new BlockTokens(secret, runtime.getClock(), configuration);

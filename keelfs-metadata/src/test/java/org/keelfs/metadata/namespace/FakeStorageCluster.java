@@ -142,6 +142,11 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     }
 
     @Override
+    public boolean mayReopenBlock(long blockId) {
+        return true;
+    }
+
+    @Override
     public boolean tryHoldAppend(long blockId, Runnable callback) {
         return false;
     }

@@ -14,7 +14,6 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** A block is repaired although a client that adds no pipeline member reopens it more often than a copy takes (P5). */
@@ -52,28 +51,22 @@ class AppendDuringRepairTest {
     }
 
     @Test
-    void limitsTheWaitForACopyThatIsTooSlow() throws IOException {
-        ScriptedCluster cluster = startRepair(3);
-        long startNanos = cluster.simulation.nowNanos();
-
-        for (int index = 0; index < 20; index++) {
-            assertThat(appendAndClose(cluster)).isEqualTo(2);
-        }
-
-        // The pauses take 10 s, and one append waits for 20 s.
-        assertThat(Duration.ofNanos(cluster.simulation.nowNanos() - startNanos))
-                .isBetween(Duration.ofSeconds(30), Duration.ofSeconds(35));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A block is not repaired while Go keeps appending to it, if one copy takes more than 20 s",
-            failure = "expected: 3 but was: 2")
-    void repairsAReopenedBlockWhoseCopyTakesLongerThanTheWait() throws IOException {
+    void startsANewBlockAfterWaitingForACopyThatIsTooSlow() throws IOException {
         ScriptedCluster cluster = startRepair(3);
         appendAndClose(cluster);
+        long startNanos = cluster.simulation.nowNanos();
 
-        assertThat(appendAndClose(cluster)).isEqualTo(3);
+        AppendResult append = cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+
+        assertThat(Duration.ofNanos(cluster.simulation.nowNanos() - startNanos))
+                .isBetween(Duration.ofSeconds(20), Duration.ofSeconds(21));
+        assertThat(append.lastBlock()).isNull();
+        cluster.runSeconds(30);
+        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
+                        .blocks()
+                        .getFirst()
+                        .nodes())
+                .hasSize(3);
     }
 
     @Test

@@ -17,7 +17,6 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedNode;
-import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Where blocks and readers go when nodes heartbeat but serve badly. Nine nodes in three racks; times are virtual. */
 class SuspicionTest {
@@ -93,37 +92,18 @@ class SuspicionTest {
 
     /** Peers keep probing the old address, and report the failures under the node's name. */
     @Test
-    void ignoresFailedLinksToAMovedNodeUntilTheOldProbesHaveEnded() {
-        reportStatus(0, DataPathStatus.newBuilder().setIpAddress("10.0.0.1"));
-        reportStatus(1, DataPathStatus.newBuilder().addUnreachablePeers("storage-0"));
-        reportStatus(2, DataPathStatus.newBuilder().addUnreachablePeers("storage-0"));
+    void ignoresFailedLinksToAMovedNodesOldAddress() {
+        reportFailedLinksToFirstNode("old-host:9000");
         cluster.runSeconds(5);
-        assertThat(getCauses()).isEqualTo(Map.of("storage-0", "UNREACHABLE"));
-
-        reportStatus(0, DataPathStatus.newBuilder().setIpAddress("10.0.0.2"));
-        cluster.runSeconds(2);
         assertThat(getCauses()).isEmpty();
-
-        cluster.runSeconds(610);
-        assertThat(getCauses()).isEqualTo(Map.of("storage-0", "UNREACHABLE"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A server that starts after a storage node has moved suspects it for the probes of its old address",
-            failure = "UNREACHABLE")
-    void restartedServerIgnoresFailedLinksToAMovedNode() {
-        reportStatus(0, DataPathStatus.newBuilder().setIpAddress("10.0.0.1"));
-        reportStatus(1, DataPathStatus.newBuilder().addUnreachablePeers("storage-0"));
-        reportStatus(2, DataPathStatus.newBuilder().addUnreachablePeers("storage-0"));
-        cluster.runSeconds(5);
-        reportStatus(0, DataPathStatus.newBuilder().setIpAddress("10.0.0.2"));
-        cluster.runSeconds(2);
 
         cluster.restartServers();
         cluster.runSeconds(10);
-
         assertThat(getCauses()).isEmpty();
+
+        reportFailedLinksToFirstNode("storage-0:9000");
+        cluster.runSeconds(2);
+        assertThat(getCauses()).isEqualTo(Map.of("storage-0", "UNREACHABLE"));
     }
 
     @Test
@@ -213,6 +193,14 @@ class SuspicionTest {
                 .doesNotHaveDuplicates()
                 .startsWith(cluster.getStorageNode(0));
         assertThat(cluster.createFile("/sufficient", 2, 0).members()).containsExactly(cluster.getStorageNode(0));
+    }
+
+    private void reportFailedLinksToFirstNode(String address) {
+        for (int nodeIndex : new int[] {1, 2}) {
+            reportStatus(
+                    nodeIndex,
+                    DataPathStatus.newBuilder().addUnreachablePeers("storage-0").addUnreachableAddresses(address));
+        }
     }
 
     private void reportStatus(int nodeIndex, DataPathStatus.Builder status) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
@@ -26,7 +27,8 @@ public record LiveOpenBlockOperations(
         ReplicaLocations locations,
         BlockPlacement placement,
         BlockRecovery recovery,
-        BiPredicate<Long, Runnable> appendHolder)
+        BiPredicate<Long, Runnable> appendHolder,
+        LongPredicate reopenableBlocks)
         implements OpenBlockOperations {
     @Override
     public void recordSessions(int[] nodeIndexes) {
@@ -36,6 +38,11 @@ public record LiveOpenBlockOperations(
     @Override
     public boolean tryHoldAppend(long blockId, Runnable callback) {
         return appendHolder.test(blockId, callback);
+    }
+
+    @Override
+    public boolean mayReopenBlock(long blockId) {
+        return reopenableBlocks.test(blockId);
     }
 
     @Override

@@ -13,8 +13,11 @@ public interface OpenBlockOperations {
     /** Records that the processes of {@code nodeIndexes} are older than the next generation stamp. */
     void recordSessions(int[] nodeIndexes);
 
-    /** Returns whether an append must wait for the repair of the closed block. If so, {@code callback} runs when that wait ends. */
+    /** Returns whether an append must wait for the repair of the closed block, or for a report of it. If so, {@code callback} runs when that wait ends. */
     boolean tryHoldAppend(long blockId, Runnable callback);
+
+    /** Returns false if an append must start a new block, so that the repair of the closed block can finish. */
+    boolean mayReopenBlock(long blockId);
 
     /**
      * Returns the current replicas of an open block if its other {@code members}, at least one, are known to have lost theirs, and

@@ -141,7 +141,8 @@ public final class OpenFileCalls {
                 && !request.newBlock()
                 && blocks.canReopenLastBlock(file)
                 && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)
-                && canWriterReopenLastBlock(file, request.clientName())) {
+                && canWriterReopenLastBlock(file, request.clientName())
+                && cluster.openBlocks().mayReopenBlock(lastBlockId)) {
             state.getQuotas()
                     .checkFileGrowth(
                             file,
