@@ -111,7 +111,7 @@ final class ReferenceState {
                 .filter(facts -> state.blocks().isSealed(facts.blockId))
                 .forEach(facts -> facts.seal(state.blocks().getLength(facts.blockId)));
         beginWriter(edit, record.getCall().getClientIdLow());
-        if (edit.hasSetReplication() || edit.hasTruncate() || edit.hasConcat() || edit.hasReclaim()) {
+        if (record.hasNamespace()) {
             getLiveBlocks()
                     .forEach(facts -> facts.lowestReplication =
                             Math.min(facts.lowestReplication, state.blocks().getReplication(facts.blockId)));

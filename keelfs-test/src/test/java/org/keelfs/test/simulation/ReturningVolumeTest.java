@@ -14,6 +14,7 @@ import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** A volume that the holder digests exclude reports again. */
 class ReturningVolumeTest {
@@ -69,11 +70,7 @@ class ReturningVolumeTest {
         ScriptedCluster smallCluster = new ScriptedCluster(1, 3, Map.of());
         SimulatedNode holder = smallCluster.getStorageNode(0);
         long blockId = smallCluster.writeFile("/file", 3);
-        smallCluster.call(new ClientRequest.Truncate("/file", 1000, "other"));
-        Path file = smallCluster.getReplicaFile(holder, blockId);
-        SimulatedCluster.VOLUMES.stream().filter(file::startsWith).forEach(holder.getDisk()::failOperations);
-        smallCluster.runSeconds(30);
-        smallCluster.assertOrderCounts(1, 0);
+        Path file = truncateAndRepairToOtherVolume(smallCluster, blockId);
 
         holder.getDisk().clearFaults();
         ReplicaLocations locations = smallCluster
@@ -88,6 +85,37 @@ class ReturningVolumeTest {
 
         assertThat(smallCluster.getReplicaFile(holder, blockId)).isEqualTo(file);
         smallCluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A node lists the second file of a block only after a restart, so a volume that fails again at once causes a copy",
+            failure = "Expected size: 1 but was: 2")
+    void copiesNothingWhenAReturnedVolumeFailsBeforeTheSecondFileIsRemoved() throws IOException {
+        ScriptedCluster smallCluster = new ScriptedCluster(1, 3, Map.of());
+        SimulatedNode holder = smallCluster.getStorageNode(0);
+        long blockId = smallCluster.writeFile("/file", 3);
+        Path file = truncateAndRepairToOtherVolume(smallCluster, blockId);
+        holder.getDisk().clearFaults();
+        smallCluster.simulation.runUntil(
+                () -> !smallCluster.getStore(holder).getDuplicatedBlockIds().isEmpty());
+
+        SimulatedCluster.VOLUMES.stream().filter(file::startsWith).forEach(holder.getDisk()::failOperations);
+        smallCluster.runSeconds(30);
+
+        smallCluster.assertOrderCounts(1, 0);
+    }
+
+    /** Fails the volume of the block's file on the first of three nodes, and returns that file. */
+    private static Path truncateAndRepairToOtherVolume(ScriptedCluster smallCluster, long blockId) {
+        SimulatedNode holder = smallCluster.getStorageNode(0);
+        smallCluster.call(new ClientRequest.Truncate("/file", 1000, "other"));
+        Path file = smallCluster.getReplicaFile(holder, blockId);
+        SimulatedCluster.VOLUMES.stream().filter(file::startsWith).forEach(holder.getDisk()::failOperations);
+        smallCluster.runSeconds(30);
+        smallCluster.assertOrderCounts(1, 0);
+        return file;
     }
 
     private void failVolumesInSafeMode(long blockId) {
