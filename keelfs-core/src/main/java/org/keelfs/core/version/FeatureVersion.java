@@ -73,6 +73,12 @@ public final class FeatureVersion {
     /** A block's row has a digest of its holders in place of that bound. */
     public static final int HOLDER_DIGESTS = V5;
 
+    /** A gateway can create the temporary file of an upload with {@code stageObject}, and close it with the commit. */
+    public static final int S3_MERGED_CALLS = V5;
+
+    /** Every storage node marks the copies that may be a prefix of their block. */
+    public static final int PREFIX_FLAGS = V5;
+
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 

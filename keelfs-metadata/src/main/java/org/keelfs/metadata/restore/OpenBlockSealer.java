@@ -34,12 +34,16 @@ import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Closes the files that were open at the backup. The holders of a file's open block state their replicas, and {@link SealRule}
  * chooses among them. No replica gets shorter or a new stamp, so every other backup still finds its bytes. Apply thread only.
  */
 final class OpenBlockSealer {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenBlockSealer.class);
+
     /** Each block's holders read their whole replicas. */
     private static final int MAX_RUNNING_COUNT = 64;
 
@@ -210,6 +214,7 @@ final class OpenBlockSealer {
             candidates.addAll(verifiedPrefixes);
             decision = rule.decideVersion(candidates, unseenReason);
         }
+        LOG.debug("Block {} with {} and the replicas {}: {}", blockId, rule, candidates, decision);
         long keptLength = decision.holders().isEmpty() ? 0 : decision.length();
         if (decision.lossRisk() != null && !recovery.isLossAccepted(blockId, keptLength)) {
             recovery.recordLossRisk(blockId, decision.lossRisk(), keptLength);

@@ -35,7 +35,7 @@ record RestoredBlocks(ClusterView cluster, EditLog editLog) {
                         lease.getSavedBlockLength(),
                         blocks.getLength(blockId),
                         blocks.getMembers(blockId).length,
-                        blocks.getFeatureVersion().isAtLeast(FeatureVersion.V5));
+                        blocks.getFeatureVersion().isAtLeast(FeatureVersion.PREFIX_FLAGS));
     }
 
     SealRule.Candidate createCandidate(int nodeIndex, OrderResult sealResult) {

@@ -50,6 +50,7 @@ final class IncomingCopy {
     private long requestedBytes;
     private long receivedBytes;
     private long writtenBytes;
+    private volatile boolean wholeReplica;
     private boolean awaitingBandwidth;
     private boolean workerBusy;
     private volatile boolean finalizing;
@@ -97,6 +98,7 @@ final class IncomingCopy {
                             + " is malformed, or exceeds the window or the length " + version.getLength());
         }
         idleTimer.recordActivity();
+        wholeReplica = piece.getWholeReplica();
         Piece buffered = buffers.acquirePiece(piece.getData().size(), getFormat(piece));
         piece.getData().copyTo(buffered.data().duplicate());
         piece.getChecksums().copyTo(buffered.checksums().duplicate());
@@ -182,7 +184,9 @@ final class IncomingCopy {
                 writer.sync();
             } else {
                 if (version.getSealed()) {
-                    writer.markAsPrefix();
+                    if (!wholeReplica) {
+                        writer.markAsPrefix();
+                    }
                     deleteNewerCorruptReplica();
                 }
                 finalizing = true;

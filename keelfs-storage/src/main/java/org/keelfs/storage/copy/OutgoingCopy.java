@@ -31,6 +31,7 @@ final class OutgoingCopy {
     private long offset;
     private long offsetLimit;
     private long chargedBytes;
+    private boolean wholeReplica;
     private boolean reading;
     private boolean aborted;
 
@@ -85,6 +86,7 @@ final class OutgoingCopy {
     private Piece readPiece() throws IOException {
         if (reader == null) {
             reader = FinalizedReplicas.openExactly(context.store(), version);
+            wholeReplica = !reader.mayBePrefix();
         }
         ChecksumFormat format = reader.getChecksumFormat();
         long pieceBytes = Math.max(format.chunkBytes(), format.getChunkStart(CopyProtocol.PIECE_BYTES));
@@ -99,6 +101,7 @@ final class OutgoingCopy {
         CopyPiece.Builder message = CopyPiece.newBuilder()
                 .setData(ByteString.copyFrom(piece.data().clear()))
                 .setChecksums(ByteString.copyFrom(piece.checksums().clear()))
+                .setWholeReplica(wholeReplica)
                 .setChunkBytes(piece.format().chunkBytes())
                 .setCastagnoli(piece.format().algorithm() == ChecksumFormat.Algorithm.CRC32C);
         buffers.releasePiece(piece);

@@ -33,6 +33,11 @@ public final class PrefixReader implements ReplicaReader {
     }
 
     @Override
+    public boolean mayBePrefix() {
+        return true;
+    }
+
+    @Override
     public void readChecksums(long offset, int byteCount, ByteBuffer checksums) throws IOException {
         int wholeChunkBytes = countWholeChunkBytes(offset, byteCount);
         source.readChecksums(offset, wholeChunkBytes, checksums);

@@ -16,7 +16,7 @@ public interface ReplicaReader extends Closeable {
 
     ChecksumFormat getChecksumFormat();
 
-    /** Returns whether the replica is a copy of a sealed block or a salvaged prefix, so that its length does not prove the writer's end. */
+    /** Returns whether the replica may be a cut copy of a sealed block or a salvaged prefix, so that its length does not prove the writer's end. */
     default boolean mayBePrefix() {
         return false;
     }

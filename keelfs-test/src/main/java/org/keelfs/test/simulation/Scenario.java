@@ -213,7 +213,6 @@ public final class Scenario implements SeededScenario {
             checkSnapshots(client, snapshots);
         }
         awaitProgress("the trash to expire", () -> {
-            // Nothing expires before an upgrade is finalized.
             operator.finalizeUpgrade();
             return workload.getSharingWorkload().checkTrash();
         });

@@ -107,7 +107,7 @@ public final class ObjectChanges {
             checkCopiedVersion(request, path.getInode());
         }
         UploadTarget.Builder target =
-                UploadTarget.newBuilder().setAcceptsOpenSource(edits.isAtLeast(FeatureVersion.V5));
+                UploadTarget.newBuilder().setAcceptsOpenSource(edits.isAtLeast(FeatureVersion.S3_MERGED_CALLS));
         if (!name.getUploadId().isEmpty()) {
             target.setUpload(objects.getAttributes(paths.resolveUpload(user, name)));
         }
@@ -118,10 +118,10 @@ public final class ObjectChanges {
     }
 
     public StagedObject stageObject(Call call, StageObject stage) throws ClientException {
-        if (!edits.isAtLeast(FeatureVersion.V5)) {
+        if (!edits.isAtLeast(FeatureVersion.S3_MERGED_CALLS)) {
             // The gateway then uses the separate calls, which a server of the previous release can continue.
             throw new ClientException(
-                    ErrorKind.UPLOAD_NOT_FOUND, "stageObject needs feature version " + FeatureVersion.V5);
+                    ErrorKind.UPLOAD_NOT_FOUND, "stageObject needs feature version " + FeatureVersion.S3_MERGED_CALLS);
         }
         String directory =
                 checkUpload(call, new CheckUpload(stage.request().getCommit())).getStagingDirectory();
