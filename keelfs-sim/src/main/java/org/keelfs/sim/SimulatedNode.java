@@ -152,6 +152,13 @@ public final class SimulatedNode {
         }
     }
 
+    /** Like {@link #stallEventLoop}, but the thread uses processor time, as in one long task. */
+    public void occupyEventLoop(String loopName, Duration duration) {
+        if (process != null) {
+            process.occupyEventLoop(loopName, duration);
+        }
+    }
+
     /** Adds {@code delay} to every message that this machine sends from now on. */
     public void setSendDelay(Duration delay) {
         sendDelayNanos = delay.toNanos();

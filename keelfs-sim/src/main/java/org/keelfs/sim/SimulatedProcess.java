@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.net.Network;
@@ -31,6 +32,11 @@ final class SimulatedProcess implements NodeRuntime, Clock {
     /** Differs between processes, so that comparing their monotonic clocks fails. */
     private final long clockOriginNanos;
 
+    /** The interval of simulated time in which the last call of {@link #occupyEventLoop} uses a processor. */
+    private long busyStartNanos;
+
+    private long busyEndNanos;
+    private long earlierCpuNanos;
     private boolean paused;
     private boolean ended;
 
@@ -82,6 +88,12 @@ final class SimulatedProcess implements NodeRuntime, Clock {
     public Executor getWorkerPool(String name, int threadCount) {
         return workerPools.computeIfAbsent(
                 name, _ -> new SimulatedExecutor(simulation, this, threadCount, node::drawWorkerDelayNanos));
+    }
+
+    /** All threads share one clock, which advances only during {@link #occupyEventLoop}. */
+    @Override
+    public LongSupplier getThreadCpuClock() {
+        return () -> earlierCpuNanos + Math.min(simulation.nowNanos(), busyEndNanos) - busyStartNanos;
     }
 
     @Override
@@ -151,6 +163,13 @@ final class SimulatedProcess implements NodeRuntime, Clock {
 
     void pause() {
         paused = true;
+    }
+
+    void occupyEventLoop(String name, Duration duration) {
+        getEventLoop(name).stall(duration);
+        earlierCpuNanos = getThreadCpuClock().getAsLong();
+        busyStartNanos = simulation.nowNanos();
+        busyEndNanos = busyStartNanos + duration.toNanos();
     }
 
     void stallWorkerPool(String name, Duration duration) {

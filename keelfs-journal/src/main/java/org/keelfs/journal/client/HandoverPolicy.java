@@ -8,7 +8,8 @@ import org.keelfs.journal.proto.ServerHealth;
 
 /**
  * Decides when the holder of an epoch hands it to a server that does better (invariant I15). A deficit that starts soon after an
- * election may follow the active role, so it must last longer with each consecutive handover of that kind.
+ * election may follow the active role, so it must last longer with each consecutive handover of that kind. A task that
+ * has kept the predecessor's thread busy is probably a call that its client repeats, and that only ends if one server finishes it.
  */
 final class HandoverPolicy {
     /** A server that does better, and in what. */
@@ -27,9 +28,13 @@ final class HandoverPolicy {
     /** The ticks since the election, or since a deficit last outlasted its confirmation time. */
     private long stableTickCount;
 
+    private long epochTickCount;
     private boolean onProbation;
     private long deficitTickCount;
     private int backoffTickCount = MIN_BACKOFF_TICK_COUNT;
+
+    /** The remaining ticks in which a busy thread of this server counts as the repetition of a peer's. */
+    private int repeatedTaskTickCount;
 
     HandoverPolicy(Duration tickInterval) {
         this.tickInterval = tickInterval;
@@ -50,13 +55,23 @@ final class HandoverPolicy {
                                 .thenComparingInt(ServerHealth::getReachableNodeCount)));
     }
 
+    /** Call it at every tick, in any role. A predecessor's report can arrive after the election. */
+    void observePeers(List<ServerHealth> peers, boolean holdsEpoch) {
+        boolean maybePredecessor = !holdsEpoch || epochTickCount < PROBATION_TICK_COUNT;
+        repeatedTaskTickCount = maybePredecessor && peers.stream().anyMatch(ServerHealth::getStuckThreadBusy)
+                ? MAX_BACKOFF_TICK_COUNT
+                : Math.max(0, repeatedTaskTickCount - 1);
+    }
+
     void onEpochWon() {
+        epochTickCount = 0;
         stableTickCount = 0;
         deficitTickCount = 0;
         onProbation = true;
     }
 
     void onTick(ServerHealth health, boolean hasSuccessor) {
+        epochTickCount++;
         deficitTickCount = hasSuccessor ? deficitTickCount + 1 : 0;
         stableTickCount = deficitTickCount > getConfirmationTickCount(health) ? 0 : stableTickCount + 1;
         if (stableTickCount >= Math.max(PROBATION_TICK_COUNT, 2L * backoffTickCount)) {
@@ -66,6 +81,9 @@ final class HandoverPolicy {
     }
 
     boolean isHandoverDue(ServerHealth health, Successor successor) {
+        if (health.getStuckThreadBusy() && repeatedTaskTickCount > 0) {
+            return false;
+        }
         long requiredTickCount = getConfirmationTickCount(health);
         if (onProbation || successor.health().getRank() < Readiness.READY.getRank()) {
             requiredTickCount += backoffTickCount;

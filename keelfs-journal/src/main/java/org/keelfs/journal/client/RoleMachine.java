@@ -212,6 +212,7 @@ final class RoleMachine {
                 .or(() -> successor.map(HandoverPolicy.Successor::reason))
                 .or(() -> Impairments.findImpairment(own))
                 .or(this::findDiskImpairment);
+        handover.observePeers(peers, role instanceof WritingRole);
         if (role instanceof WritingRole) {
             handover.onTick(own, successor.isPresent());
             handOverIfDue();

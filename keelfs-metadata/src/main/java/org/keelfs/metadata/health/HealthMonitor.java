@@ -103,6 +103,7 @@ public final class HealthMonitor implements AutoCloseable {
     private void checkThreads(Subject current) {
         String stuckThread = watchdog.checkThreads().orElse("");
         String previous = health.getStuckThread();
+        health.setStuckThreadBusy(watchdog.isBusy(stuckThread));
         if (!stuckThread.equals(previous)) {
             current.journal().setHealth(health.setStuckThread(stuckThread).build());
             LOG.warn("Thread {}", stuckThread.isEmpty() ? previous + " runs again" : stuckThread + " is stuck");

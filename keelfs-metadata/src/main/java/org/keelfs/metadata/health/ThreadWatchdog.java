@@ -52,6 +52,11 @@ final class ThreadWatchdog {
                 .findFirst();
     }
 
+    /** Returns whether a thread called {@code name} was stuck at the last check because of its processor time. */
+    boolean isBusy(String name) {
+        return threads.stream().anyMatch(thread -> thread.name.equals(name) && thread.busyNanos > thread.maxBusyNanos);
+    }
+
     private final class WatchedThread {
         private static final long NOT_SAMPLED = -1;
 

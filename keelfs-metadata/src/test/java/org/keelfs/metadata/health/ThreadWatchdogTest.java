@@ -49,16 +49,19 @@ class ThreadWatchdogTest {
 
     /** The rows are a blocked thread, one in an endless loop, and one with a small share of a busy processor. */
     @ParameterizedTest
-    @CsvSource({"0, 10", "25, 14", "1, 80"})
-    void reportsThreadAfterLimitThatFitsItsProcessorTime(int cpuMillisPerCheck, int expectedCheckCount) {
+    @CsvSource({"0, 10, false", "25, 14, true", "1, 80, false"})
+    void reportsThreadAfterLimitThatFitsItsProcessorTime(
+            int cpuMillisPerCheck, int expectedCheckCount, boolean expectedBusy) {
         int checkCount = 0;
         do {
             cpuNanos += cpuMillisPerCheck * 1_000_000L;
             checkCount++;
         } while (watchdog.checkThreads().isEmpty());
         assertThat(checkCount).isEqualTo(expectedCheckCount);
+        assertThat(watchdog.isBusy("apply")).isEqualTo(expectedBusy);
 
         probes.removeFirst().run();
         assertThat(watchdog.checkThreads()).isEmpty();
+        assertThat(watchdog.isBusy("apply")).isFalse();
     }
 }

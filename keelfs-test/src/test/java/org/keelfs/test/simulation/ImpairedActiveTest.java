@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.metadata.admin.CallbackReply;
@@ -156,6 +157,33 @@ class ImpairedActiveTest {
         }
 
         assertThat(countElections()).isBetween(1L, 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 30})
+    void successorFinishesTheLongTaskThatDeposedItsPredecessor(int taskSeconds) {
+        first.occupyEventLoop("apply", Duration.ofSeconds(taskSeconds));
+        simulation.runUntil(() -> isActive(second), Duration.ofSeconds(1));
+
+        second.occupyEventLoop("apply", Duration.ofSeconds(taskSeconds + 5));
+        cluster.runSeconds(60);
+
+        assertThat(countElections()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 70", "false, 3"})
+    void successorOfABusyServerStillHandsOverWhenItStaysStuck(boolean busy, int timeoutSeconds) {
+        first.occupyEventLoop("apply", Duration.ofSeconds(1));
+        simulation.runUntil(() -> isActive(second), Duration.ofSeconds(1));
+
+        if (busy) {
+            second.occupyEventLoop("apply", Duration.ofMinutes(10));
+        } else {
+            second.stallEventLoop("apply", Duration.ofMinutes(10));
+        }
+
+        simulation.runUntil(() -> isActive(first), Duration.ofSeconds(timeoutSeconds));
     }
 
     @Test
