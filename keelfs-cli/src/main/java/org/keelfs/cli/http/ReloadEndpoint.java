@@ -26,6 +26,13 @@ public record ReloadEndpoint(NodeMonitor monitor, ClusterSecret secret, Supplier
         implements NodeMonitor {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    private static final String NO_ANSWER = "no answer";
+
+    /** Returns whether {@link #requestReload} got no result from the node. */
+    public static boolean isUnanswered(Reloader.Result result) {
+        return result.error().startsWith(NO_ANSWER);
+    }
+
     /** Asks the node whose HTTP port is {@code address} to reload. */
     public static Reloader.Result requestReload(NodeAddress address, ClusterSecret secret, @Nullable NodeTls tls) {
         try {
@@ -45,7 +52,7 @@ public record ReloadEndpoint(NodeMonitor monitor, ClusterSecret secret, Supplier
             }
         } catch (IOException | JsonParseException e) {
             return Reloader.Result.ofError(
-                    "no answer (" + Throwables.getRootCause(e).getMessage() + ")");
+                    NO_ANSWER + " (" + Throwables.getRootCause(e).getMessage() + ")");
         }
     }
 

@@ -113,6 +113,15 @@ class ReloadIT {
 
             assertThat(applyTemporarily(Map.of("storage.scrub-bandwidth", "31MB"), ReloadIT::reload))
                     .containsPattern("storage-3.*: applied storage.scrub-bandwidth");
+
+            // Only this node refuses a rack file without its line.
+            Path rackFile = RackFile.getFile(cluster.getConfiguration());
+            String racks = Files.readString(rackFile);
+            Files.writeString(rackFile, racks.replaceFirst("(?m)^storage-3 .*$", ""));
+            CommandResult result = run(cluster, "admin", "reload");
+            Files.writeString(rackFile, racks);
+            assertThat(result.output()).contains("storage-3: not reloaded");
+            assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
         } finally {
             run(cluster, "admin", "decommission", "cancel", "storage-3");
             reload();
