@@ -52,8 +52,10 @@ final class ReloadCommand extends AdminSubcommand {
                         .add(name));
         output.print(List.copyOf(groups.values()), ReloadCommand::formatGroups);
         return nodes.entrySet().stream().allMatch(node -> {
-                    Reloader.Result result = requireNonNull(resultsByNode.get(node.getKey())).join();
-                    return result.error().isEmpty() || (node.getValue().mayBeStopped() && ReloadEndpoint.isUnanswered(result));
+                    Reloader.Result result =
+                            requireNonNull(resultsByNode.get(node.getKey())).join();
+                    return result.error().isEmpty()
+                            || (node.getValue().mayBeStopped() && ReloadEndpoint.isUnanswered(result));
                 })
                 ? ExitCode.SUCCESS
                 : ExitCode.FAILURE;

@@ -182,7 +182,7 @@ class RouterFaultIT {
 
             stoppingRouter.destroy();
 
-            await().atMost(Duration.ofMinutes(1)).during(Duration.ofSeconds(2)).until(isServing);
+            await().during(Duration.ofSeconds(2)).until(isServing);
         } finally {
             cluster.restart("router-1");
             stoppingRouter.onExit().join();
