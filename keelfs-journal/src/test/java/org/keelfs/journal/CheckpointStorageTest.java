@@ -147,6 +147,8 @@ class CheckpointStorageTest {
                 .get(2)
                 .getDisk()
                 .corrupt(cluster.findFiles(2, "b.chunk").getFirst(), 14);
+        // Each inspection then finds the listing of the previous tick.
+        cluster.journalMachines.subList(1, 3).forEach(machine -> machine.setSendDelay(Duration.ofMillis(50)));
         cluster.startJournalNode(0);
         cluster.runPastTimeouts();
 

@@ -222,14 +222,16 @@ class MemberChangeTest {
         assertThat(standby.getCommittedRecordId()).isEqualTo(lastId);
     }
 
-    /** The restored nodes have other indexes, so the former membership names none of them. */
+    /** Only one restored node has the index of a former member. */
     @Test
     void serverLeavesTheFormerMembersForNodesThatWereRestored() throws IOException {
-        addJournalNode(3);
-        removeMember(JOURNAL_NODE, 0);
+        for (int index = 0; index < 2; index++) {
+            addJournalNode(index + 3);
+            removeMember(JOURNAL_NODE, index);
+        }
         cluster.runPastTimeouts();
         simulation.getNodes().forEach(SimulatedNode::crash);
-        List<SimulatedNode> machines = cluster.journalMachines.subList(4, 7);
+        List<SimulatedNode> machines = cluster.journalMachines.subList(5, 8);
         Configuration configuration = cluster.configuration.with(
                 JOURNAL_NODE.getKey(),
                 machines.stream()

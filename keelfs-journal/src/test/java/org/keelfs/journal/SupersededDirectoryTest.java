@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.version.FeatureVersion;
@@ -14,10 +16,12 @@ import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Machines that boot without their disks on an idle cluster, where no high-water mark reveals the former directory. */
 class SupersededDirectoryTest {
     private static final Duration LONGER_THAN_ANY_TIMEOUT = Duration.ofMinutes(2);
+    private static final String UNFINALIZED = "unfinalized";
 
     private final SimulatedJournal cluster = new SimulatedJournal(5, 3, 2);
     private final Simulation simulation = cluster.simulation;
@@ -26,9 +30,10 @@ class SupersededDirectoryTest {
 
     /** Leaves metadata-1 active. */
     @BeforeEach
-    void startCluster() {
+    void startCluster(TestInfo test) {
         cluster.history.enableMembership();
-        cluster.history.setFeatureVersion(FeatureVersion.NEWEST);
+        cluster.history.setFeatureVersion(
+                test.getTags().contains(UNFINALIZED) ? FeatureVersion.V4 : FeatureVersion.NEWEST);
         cluster.startStoppedJournalNodes();
         cluster.startServer(1);
         cluster.writeRecords(1);
@@ -57,6 +62,21 @@ class SupersededDirectoryTest {
         servers.get(0).getDisk().restore(oldServerDisk);
 
         assertElectionWaitsForNode(1, lastId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Snapshots of a journal node's and a server's disks elect a server without a commit",
+            failure = "epoch 2 is new")
+    void snapshotsOfBothDirectoriesElectNoServerWithLaggingNode() {
+        supersededDirectoryElectsNoServerWithLaggingNode("neither");
+    }
+
+    @Test
+    @Tag(UNFINALIZED)
+    @ExpectedToFail(value = "Before feature version 5, a superseded directory votes", failure = "epoch 2 is new")
+    void supersededDirectoryElectsNoServerBeforeFinalization() {
+        supersededDirectoryElectsNoServerWithLaggingNode("node and server");
     }
 
     @Test
@@ -146,10 +166,9 @@ class SupersededDirectoryTest {
     }
 
     @Test
+    @Tag(UNFINALIZED)
     void storesNoDirectoryBeforeFinalization() {
-        SimulatedJournal unfinalized = new SimulatedJournal(5, 3, 2);
-        unfinalized.history.enableMembership();
-        unfinalized.simulation.getNetwork().setSendObserver((_, _, message) -> {
+        simulation.getNetwork().setSendObserver((_, _, message) -> {
             if (message instanceof LogReply reply) {
                 assertThat(reply.getReport().getMarks().hasDirectories()).isFalse();
             } else if (message instanceof LogRequest request) {
@@ -158,9 +177,7 @@ class SupersededDirectoryTest {
             }
         });
 
-        unfinalized.startStoppedNodes();
-        unfinalized.writeRecords(1);
-        unfinalized.runPastTimeouts();
+        switchFirstMachineAndRestart();
     }
 
     private void switchFirstMachineAndRestart() {

@@ -18,6 +18,7 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.NodeSelection;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** What an operator is told to be safe or lost rests on evidence that is newer than the question. */
@@ -141,14 +142,7 @@ class FreshEvidenceTest {
 
     @Test
     void fsckListsASnapshotsBlockThatADeclaredLossHasDropped() throws IOException {
-        createSyncedFile();
-        cluster.call(new ClientRequest.AllowSnapshots("/"));
-        cluster.call(new ClientRequest.CreateSnapshot("/", "before"));
-        cluster.killAndDeclareLost(firstNode);
-        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
-        cluster.runSeconds(5);
-        cluster.declareBlocksLost();
-        cluster.runSeconds(15);
+        dropBlockOfSnapshot();
 
         FsckReport report = cluster.callAdmin(
                 RepairOperations.FSCK_PATH,
@@ -159,6 +153,16 @@ class FreshEvidenceTest {
 
         assertThat(report.getLostBlocks()).isEqualTo(1);
         assertThat(report.getUnreadableBlocks(0).getPath()).isEqualTo("/.snapshot/before/open");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "fsck without a path omits a snapshot's block that a declared loss has dropped",
+            failure = "the lost blocks")
+    void fsckOfAllBlocksListsASnapshotsDroppedBlock() throws IOException {
+        dropBlockOfSnapshot();
+
+        assertThat(runFsck().getLostBlocks()).as("the lost blocks").isEqualTo(1);
     }
 
     @Test
@@ -177,7 +181,9 @@ class FreshEvidenceTest {
 
     @Test
     void idleClusterHasCommittedItsMembers() {
-        assertThat(cluster.getStatus().getMembership().getVersion()).isEqualTo(1);
+        ScriptedCluster idleCluster = new ScriptedCluster(1, 0, Map.of());
+
+        assertThat(idleCluster.getStatus().getMembership().getVersion()).isEqualTo(1);
     }
 
     @Test
@@ -190,6 +196,17 @@ class FreshEvidenceTest {
         assertThat(cluster.getStatus().getCheckpointTransactionId())
                 .isPositive()
                 .isEqualTo(checkpointId);
+    }
+
+    private void dropBlockOfSnapshot() throws IOException {
+        createSyncedFile();
+        cluster.call(new ClientRequest.AllowSnapshots("/"));
+        cluster.call(new ClientRequest.CreateSnapshot("/", "before"));
+        cluster.killAndDeclareLost(firstNode);
+        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
+        cluster.runSeconds(5);
+        cluster.declareBlocksLost();
+        cluster.runSeconds(15);
     }
 
     private OpenFile createSyncedFile() throws IOException {
