@@ -64,6 +64,28 @@ class SupersededDirectoryTest {
         assertElectionWaitsForNode(1, lastId);
     }
 
+    /** Such a node would hide the table that it has saved. */
+    @Test
+    void nodeOfThePreviousReleaseDoesNotVote() {
+        nodes.get(0).crash();
+        simulation.getNetwork().setMaxWireVersion(nodes.get(0), FeatureVersion.V4);
+        cluster.startJournalNode(0);
+        cluster.runPastTimeouts();
+        long lastId = cluster.writeRecords(1);
+
+        nodes.get(1).crash();
+        servers.forEach(SimulatedNode::crash);
+        cluster.startServer(0);
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        assertThat(cluster.findActiveServer()).isEmpty();
+
+        nodes.get(0).crash();
+        simulation.getNetwork().setMaxWireVersion(nodes.get(0), FeatureVersion.NEWEST);
+        cluster.startStoppedNodes();
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
     @Test
     @ExpectedToFail(
             value = "Snapshots of a journal node's and a server's disks elect a server without a commit",

@@ -13,6 +13,7 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.proto.DirectoryTable;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.LogReply;
@@ -141,7 +142,8 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
                     .build();
         }
         Long processId = report.getProcessId();
-        refused = ProcessIds.isAbove(
+        refused = lacksDirectoryTable()
+                || ProcessIds.isAbove(
                         ProcessIds.max(links.findHighestProcessId(index), observer.getMinProcessId(index)), processId)
                 || links.count(other ->
                                 other.getReport().getReplacedProcessIdsList().contains(processId)
@@ -150,6 +152,14 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
                                                         .getDuplicateProcessIdsList()
                                                         .contains(processId)))
                         > 0;
+    }
+
+    /** Returns whether the node runs a release that neither reports its directory nor reveals a superseded one. */
+    private boolean lacksDirectoryTable() {
+        return hasReport
+                && connection != null
+                && connection.getWireVersion() < FeatureVersion.DIRECTORY_IDS
+                && links.hasDirectoryTable();
     }
 
     /** Returns how many reads have timed out since the node last answered one in time. */
