@@ -67,6 +67,9 @@ public final class FeatureVersion {
     /** A storage node answers a probe on its report stream. Only a wire version. */
     public static final int REPORT_PROBES = V5;
 
+    /** The record of a restore removes every delegation token. */
+    public static final int RESTORE_ENDS_TOKENS = V5;
+
     /** The age of a trash checkpoint makes no event in the change feed. */
     public static final int HIDDEN_TRASH_AGES = V5;
 

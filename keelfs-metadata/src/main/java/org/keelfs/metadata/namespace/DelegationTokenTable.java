@@ -120,6 +120,14 @@ public final class DelegationTokenTable {
         rows.putInt(0, FREE_HEAD, number);
     }
 
+    public void removeAllTokens() {
+        for (int number = getHighestNumber(); number > 0; number--) {
+            if (getExpiry(number) != ABSENT) {
+                removeToken(number);
+            }
+        }
+    }
+
     private void addToCounts(int ownerSlot, int delta) {
         countsByOwner.putInt(ownerSlot, 0, getTokenCount(ownerSlot) + delta);
         rows.putInt(0, TOKEN_COUNT, getTokenCount() + delta);

@@ -102,6 +102,10 @@ public record MetadataState(
                                     record.getSafeMode().getRollbackOverride().getFileIdOffset());
                     markRestoredLeases(_ -> true);
                     namespace.getChangeFeed().stopWatches();
+                    if (features.getVersion().isAtLeast(FeatureVersion.RESTORE_ENDS_TOKENS)) {
+                        // The discarded history can have cancelled any of them.
+                        namespace.getDelegationTokens().removeAllTokens();
+                    }
                     if (features.getVersion().isAtLeast(FeatureVersion.HOLDER_DIGESTS)) {
                         roster.markVolumesRestored();
                     }
