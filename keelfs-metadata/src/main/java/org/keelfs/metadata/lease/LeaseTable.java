@@ -67,6 +67,10 @@ public final class LeaseTable {
         return recoveringInodes.intStream().mapToObj(leasesByInode::get).toList();
     }
 
+    public long[] getRecoveringInodes() {
+        return recoveringInodes.intStream().asLongStream().toArray();
+    }
+
     /** Adds a lease, which replaces any other on the same file. */
     public void putLease(Lease lease) {
         recordUndo(lease.getInode());

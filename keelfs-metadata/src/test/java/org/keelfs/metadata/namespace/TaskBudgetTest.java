@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace;
 
+import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.namespace.snapshot.DirectorySnapshots.MAX_ROOT_COUNT;
 import static org.keelfs.metadata.namespace.snapshot.DirectorySnapshots.MAX_SNAPSHOTS_PER_ROOT;
@@ -265,6 +266,22 @@ class TaskBudgetTest extends NamespaceFixture {
         reclaimWithinBudget();
 
         assertThat(image.namespace().getSnapshots().getCatalog().getRootCount()).isOne();
+    }
+
+    @Test
+    void resumesManyRecoveriesInTheDeepestDirectory() {
+        List<String> paths = createPaths("/shallow/f", 5000);
+        for (String path : paths) {
+            startFile(path);
+            call(new RecoverLease(path, "other"));
+        }
+        String directory = "/d".repeat(Limits.MAX_PATH_DEPTH - 2);
+        makeDirectory(directory, 0755);
+        rename("/shallow", directory + "/d");
+
+        failOver(image);
+
+        runTasksUntil(() -> cluster.recoveries.size() >= 500);
     }
 
     @Test

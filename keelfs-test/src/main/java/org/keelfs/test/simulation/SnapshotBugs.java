@@ -40,8 +40,8 @@ final class SnapshotBugs {
             new PlantedBug(
                     "A snapshot's deleted file stays open",
                     "metadata.namespace.write.LeaseManager",
-                    ".filter(lease -> state.isReachable(lease.getInode()))",
-                    ".filter(lease -> tree.isWithin(lease.getInode(), DirectoryTree.ROOT))"),
+                    "if (state.isReachable(lease.getInode())",
+                    "if (tree.isWithin(lease.getInode(), DirectoryTree.ROOT)"),
             new PlantedBug(
                     "A snapshot's cut block has its full length after a restart",
                     "metadata.namespace.snapshot.DirectorySnapshotState",

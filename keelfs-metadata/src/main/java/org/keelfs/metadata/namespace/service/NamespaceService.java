@@ -193,6 +193,7 @@ public final class NamespaceService implements AutoCloseable {
         closed = true;
         maintenanceTask.cancel();
         treeHandlers.close();
+        writeHandlers.cancelLeaseSlice();
         feedCalls.close();
         snapshotScheduler.close();
         state.setAccessChangeListener(AccessChangeListener.NONE);

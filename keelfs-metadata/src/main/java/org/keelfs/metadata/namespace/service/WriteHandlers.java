@@ -1,5 +1,8 @@
 package org.keelfs.metadata.namespace.service;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.Cancellable;
 import static org.keelfs.metadata.namespace.service.CallHandlers.requireType;
 
 import org.keelfs.core.runtime.Clock;
@@ -30,14 +33,19 @@ import org.keelfs.metadata.namespace.write.TruncateCalls;
 
 /** Wires the calls that change the contents of files, and the upkeep of their leases. */
 final class WriteHandlers {
+    private static final Duration LEASE_SLICE_INTERVAL = Duration.ofMillis(1);
+
     private final EditLog editLog;
+    private final EventLoop loop;
     private final LeaseManager leaseManager;
     private final CompleteCalls completions;
     private final CallSupport support;
     private final StagedFiles stagedFiles;
+    private @Nullable Cancellable nextLeaseSlice;
 
     WriteHandlers(CallHandlers handlers, CallSupport support, EditLog editLog, EventLoop loop, Clock clock) {
         this.editLog = editLog;
+        this.loop = loop;
         leaseManager = new LeaseManager(support, clock);
         completions = new CompleteCalls(support, leaseManager, loop, clock);
         this.support = support;
@@ -98,12 +106,25 @@ final class WriteHandlers {
         leaseManager
                 .getRenewals()
                 .recordCommitPosition(editLog.getCommittedTransactionId(), editLog.getLastAppliedTransactionId());
+        cancelLeaseSlice();
         if (inSafeMode) {
             leaseManager.restartPipelineTimeouts();
         } else {
-            leaseManager.checkLeases();
+            checkLeases();
             releaseReservedBlocks();
         }
+    }
+
+    void cancelLeaseSlice() {
+        if (nextLeaseSlice != null) {
+            nextLeaseSlice.cancel();
+            nextLeaseSlice = null;
+        }
+    }
+
+    private void checkLeases() {
+        boolean paused = support.cluster().replicas().findSafeModeReason() != null;
+        nextLeaseSlice = paused || leaseManager.checkLeases() ? null : loop.schedule(LEASE_SLICE_INTERVAL, this::checkLeases);
     }
 
     /** Deletes the targets of the prefix copies that a migration from feature version 1 to 3 has interrupted. */

@@ -61,8 +61,14 @@ final class IdleBlockMonitor {
         firstSeenNanosByBlockId.clear();
     }
 
-    void removeClosedBlocks() {
-        firstSeenNanosByBlockId.keySet().removeIf((long blockId) -> blocks.findWrittenFile(blockId) == 0);
+    long[] getBlockIds() {
+        return firstSeenNanosByBlockId.keySet().toLongArray();
+    }
+
+    void removeIfClosed(long blockId) {
+        if (blocks.findWrittenFile(blockId) == 0) {
+            firstSeenNanosByBlockId.remove(blockId);
+        }
     }
 
     /** Returns how long the block's state must last before the lease is recovered, or nothing if that state needs no recovery. */

@@ -1,5 +1,11 @@
 package org.keelfs.metadata.namespace.write;
 
+import java.util.Iterator;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import com.google.common.collect.Iterators;
+import org.keelfs.metadata.table.RowBudget;
 import static java.util.Objects.requireNonNullElseGet;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
@@ -11,7 +17,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientException;
@@ -72,6 +77,10 @@ public final class LeaseManager {
     /** The blocks that have had an attempt, until they are closed or deleted, which can happen between two attempts. */
     private final LongSet attemptedBlockIds = new LongLinkedOpenHashSet();
 
+    /** What remains of the running check, and the leases that it has found so far. */
+    private Iterator<Runnable> checkSteps = Collections.emptyIterator();
+
+    private List<Lease> dueLeases = new ArrayList<>();
     private int firstDueIndex;
     private int lastCheckedInode;
 
@@ -177,29 +186,70 @@ public final class LeaseManager {
         return recoverFile(lease, edit -> edits.appendCallEdit(call, edit));
     }
 
-    /** Recovers expired leases, and restarts recoveries that failed or that an earlier active server began. */
-    public void checkLeases() {
-
-        for (long blockId : attemptedBlockIds.toLongArray()) {
-            if (blocks.findWrittenFile(blockId) == 0) {
-                attemptedBlockIds.remove(blockId);
-                recoveringBlockIds.remove(blockId);
-                cluster.openBlocks().cancelRecovery(blockId);
+    /**
+     * Runs a slice of the check that recovers expired leases, and restarts recoveries that failed or that an earlier active server began.
+     * Returns whether the check has ended.
+     */
+    public boolean checkLeases() {
+        if (!checkSteps.hasNext()) {
+            checkSteps = Iterators.concat(
+                    createSteps(attemptedBlockIds.toLongArray(), this::cancelIfClosed),
+                    createSteps(idleBlocks.getBlockIds(), idleBlocks::removeIfClosed),
+                    createSteps(leases.getRecoveringInodes(), this::addIfRecovering));
+        }
+        try (RowBudget budget = RowBudget.openSlice()) {
+            while (checkSteps.hasNext()) {
+                if (budget.isExhausted()) {
+                    return false;
+                }
+                checkSteps.next().run();
             }
         }
-        idleBlocks.removeClosedBlocks();
-        List<Lease> dueLeases = Stream.concat(leases.getRecoveringLeases().stream(), findExpiredLeases().stream())
-                .filter(lease -> state.isReachable(lease.getInode()))
-                .filter(lease -> !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode())))
-                .toList();
+        findExpiredLeases().forEach(this::addIfDue);
+        recoverDueLeases();
+        return true;
+    }
+
+    private static Iterator<Runnable> createSteps(long[] ids, LongConsumer step) {
+        return Iterators.transform(Arrays.stream(ids).iterator(), id -> () -> step.accept(id));
+    }
+
+    private void cancelIfClosed(long blockId) {
+        if (blocks.findWrittenFile(blockId) == 0) {
+            attemptedBlockIds.remove(blockId);
+            recoveringBlockIds.remove(blockId);
+            cluster.openBlocks().cancelRecovery(blockId);
+        }
+    }
+
+    /** Another writer can have opened {@code file} since the check began. */
+    private void addIfRecovering(long file) {
+        Lease lease = leases.findLease((int) file);
+        if (lease != null && lease.getRecovering()) {
+            addIfDue(lease);
+        }
+    }
+
+    private void addIfDue(Lease lease) {
+        if (state.isReachable(lease.getInode()) && !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode()))) {
+            dueLeases.add(lease);
+        }
+    }
+
+    private void recoverDueLeases() {
         // A client's request for a recovery must not queue behind all the files of a dead client.
         int maxCount =
                 Math.max(0, MAX_RECOVERIES_PER_CHECK - cluster.openBlocks().getQueuedRecoveryCount());
         // Successive checks start at different leases, so that recoveries that keep failing cannot starve the others.
         firstDueIndex = dueLeases.size() > maxCount ? (firstDueIndex + maxCount) % dueLeases.size() : 0;
         for (int offset = 0; offset < Math.min(dueLeases.size(), maxCount); offset++) {
-            recoverFile(dueLeases.get((firstDueIndex + offset) % dueLeases.size()), edits::appendServerEdit);
+            Lease lease = dueLeases.get((firstDueIndex + offset) % dueLeases.size());
+            // The file can have been closed or deleted since an earlier slice.
+            if (lease.equals(leases.findLease(lease.getInode())) && state.isReachable(lease.getInode())) {
+                recoverFile(lease, edits::appendServerEdit);
+            }
         }
+        dueLeases = new ArrayList<>();
     }
 
     /** Replaces {@link #checkLeases} in safe mode, in which no writer can replace a member of its pipeline. */
