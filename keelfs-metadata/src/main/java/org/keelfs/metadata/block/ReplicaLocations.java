@@ -118,6 +118,10 @@ public final class ReplicaLocations {
     public int[] getCurrentNodes(long blockId) {
         IntArrayList indexes = new IntArrayList(ReplicaMap.INLINE_COUNT);
         collectCurrentVolumes(blockId, indexes);
+        if (indexes.size() > DistinctIntList.MAX_UNINDEXED_SIZE) {
+            indexes.replaceAll(nodeIndexByVolume);
+            return DistinctIntList.copyOf(indexes).toIntArray();
+        }
         int[] nodeIndexes = indexes.elements();
         int nodeCount = 0;
         for (int position = 0; position < indexes.size(); position++) {
@@ -157,14 +161,13 @@ public final class ReplicaLocations {
 
     /** Returns the number of nodes with a current, finalized replica of this stamp and length, open block or not. */
     public int countFinalizedNodes(long blockId, long stamp, long length) {
-        IntArrayList nodeIndexes = new IntArrayList(ReplicaMap.INLINE_COUNT);
+        DistinctIntList nodeIndexes = new DistinctIntList();
         for (ClassifiedReplica classified : getReplicas(blockId)) {
             Replica replica = classified.replica();
             if (classified.verdict() == Verdict.CURRENT
                     && replica.isFinalized()
                     && replica.stamp() == stamp
-                    && replica.length() == length
-                    && !nodeIndexes.contains(classified.nodeIndex())) {
+                    && replica.length() == length) {
                 nodeIndexes.add(classified.nodeIndex());
             }
         }

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.block.DistinctIntList;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
@@ -101,20 +101,20 @@ public final class BlockPlacement implements AutoCloseable {
      */
     public int[] chooseTargets(
             int count, long blockBytes, String clientHost, int[] existingNodes, int[] excludedNodes) {
-        IntArrayList holders = new IntArrayList(existingNodes);
-        IntList excluded = IntList.of(excludedNodes);
+        BlockHolders holders = new BlockHolders(roster, IntList.of(existingNodes));
+        IntList excluded = DistinctIntList.copyOf(IntList.of(excludedNodes));
         IntPredicate isEligible = nodeIndex ->
                 !holders.contains(nodeIndex) && !excluded.contains(nodeIndex) && isWritable(nodeIndex, blockBytes);
         IntPredicate isUsable = nodeIndex -> isEligible.test(nodeIndex) && !failsWrites(nodeIndex);
         IntPredicate hasSpace = nodeIndex -> hasUnreservedSpace(nodeIndex, blockBytes);
         IntList localNodes = getTopology().nodesByHost().get(clientHost);
-        if (count > 0 && holders.isEmpty() && localNodes != null) {
+        if (count > 0 && holders.size() == 0 && localNodes != null) {
             int nodeIndex = localNodes.getInt(random.nextInt(localNodes.size()));
             if (isUsable.test(nodeIndex) && !isSuspected(nodeIndex) && hasSpace.test(nodeIndex)) {
-                holders.add(nodeIndex);
+                holders.addNode(nodeIndex);
             }
         }
-        boolean hasFirstMember = !holders.isEmpty();
+        boolean hasFirstMember = holders.size() > 0;
         int pipelineSize = existingNodes.length + count;
         // The members that a write needs have unreserved space. For the others, a better rack comes first.
         addNodes(holders, Math.min(pipelineSize, MIN_PIPELINE_SIZE), isUsable.and(hasSpace), this::getLoad);
@@ -124,11 +124,11 @@ public final class BlockPlacement implements AutoCloseable {
                 isUsable,
                 nodeIndex -> getLoad(nodeIndex) + (hasSpace.test(nodeIndex) ? 0 : OVERCOMMITTED_LOAD));
         if (!hasFirstMember) {
-            moveLatestHeartbeatFirst(holders);
+            moveLatestHeartbeatFirst(holders.getNodes());
         }
         // A suspicion can be wrong, so it is no reason to refuse a block.
         addNodes(holders, Math.min(pipelineSize, MIN_PIPELINE_SIZE), isEligible, this::getLoad);
-        return Arrays.copyOfRange(holders.elements(), existingNodes.length, holders.size());
+        return holders.getNodes().subList(existingNodes.length, holders.size()).toIntArray();
     }
 
     /**
@@ -148,7 +148,8 @@ public final class BlockPlacement implements AutoCloseable {
      * equally well placed node is: a better rack is worth waiting for.
      */
     public int chooseRepairTarget(
-            long blockBytes, IntList holders, IntPredicate isExcluded, IntUnaryOperator loadByNode, int maxLoad) {
+            long blockBytes, IntList holderNodes, IntPredicate isExcluded, IntUnaryOperator loadByNode, int maxLoad) {
+        BlockHolders holders = new BlockHolders(roster, holderNodes);
         IntPredicate isEligible = nodeIndex -> !holders.contains(nodeIndex)
                 && !isExcluded.test(nodeIndex)
                 && isWritable(nodeIndex, blockBytes)
@@ -220,7 +221,8 @@ public final class BlockPlacement implements AutoCloseable {
         return heartbeat != null && reservations.hasUnreservedSpace(nodeIndex, heartbeat, blockBytes);
     }
 
-    private void addNodes(IntList holders, int expectedCount, IntPredicate isEligible, IntUnaryOperator loadByNode) {
+    private void addNodes(
+            BlockHolders holders, int expectedCount, IntPredicate isEligible, IntUnaryOperator loadByNode) {
         while (holders.size() < expectedCount) {
             int nodeIndex = probeNodes(holders, isEligible, loadByNode);
             if (nodeIndex == NO_NODE) {
@@ -229,7 +231,7 @@ public final class BlockPlacement implements AutoCloseable {
             if (nodeIndex == NO_NODE) {
                 return;
             }
-            holders.add(nodeIndex);
+            holders.addNode(nodeIndex);
         }
     }
 
@@ -255,13 +257,13 @@ public final class BlockPlacement implements AutoCloseable {
         return heartbeat == null ? 0 : heartbeat.receivedNanos();
     }
 
-    private int probeNodes(IntList holders, IntPredicate isEligible, IntUnaryOperator loadByNode) {
+    private int probeNodes(BlockHolders holders, IntPredicate isEligible, IntUnaryOperator loadByNode) {
         int rackCount = getTopology().rackCount();
         int bestNode = NO_NODE;
         int foundCount = 0;
         for (int probe = 0; rackCount > 0 && probe < MAX_PROBE_COUNT && foundCount < COMPARED_NODE_COUNT; probe++) {
             int nodeIndex = random.nextInt(roster.getNodeCount());
-            if (countInSameRack(holders, nodeIndex) <= holders.size() / rackCount
+            if (holders.countInSameRack(nodeIndex) <= holders.size() / rackCount
                     && !isSuspected(nodeIndex)
                     && isEligible.test(nodeIndex)) {
                 foundCount++;
@@ -272,12 +274,14 @@ public final class BlockPlacement implements AutoCloseable {
             }
         }
         // An occupied rack is right only if no rack is empty, which the probes cannot tell.
-        return bestNode != NO_NODE && countInSameRack(holders, bestNode) > 0 && countWritableRacks(holders) < rackCount
+        return bestNode != NO_NODE
+                        && holders.countInSameRack(bestNode) > 0
+                        && holders.countRacksAmong(getWritableRacks()) < rackCount
                 ? NO_NODE
                 : bestNode;
     }
 
-    private int searchNodes(IntList holders, IntPredicate isEligible, IntUnaryOperator loadByNode) {
+    private int searchNodes(BlockHolders holders, IntPredicate isEligible, IntUnaryOperator loadByNode) {
         int nodeCount = roster.getNodeCount();
         int startIndex = random.nextInt(Math.max(1, nodeCount));
         int bestNode = NO_NODE;
@@ -293,17 +297,9 @@ public final class BlockPlacement implements AutoCloseable {
         return bestNode;
     }
 
-    private long rankNode(IntList holders, int nodeIndex, IntUnaryOperator loadByNode) {
-        long placementRank = 2L * countInSameRack(holders, nodeIndex) + (isSuspected(nodeIndex) ? 1 : 0);
+    private long rankNode(BlockHolders holders, int nodeIndex, IntUnaryOperator loadByNode) {
+        long placementRank = 2L * holders.countInSameRack(nodeIndex) + (isSuspected(nodeIndex) ? 1 : 0);
         return (placementRank << Integer.SIZE) + loadByNode.applyAsInt(nodeIndex);
-    }
-
-    private long countWritableRacks(IntList holders) {
-        return holders.intStream()
-                .map(nodeIndex -> roster.getNode(nodeIndex).rackIndex())
-                .filter(getWritableRacks()::contains)
-                .distinct()
-                .count();
     }
 
     /** Returns whether the node accepts a replica. Without a report stream it does not: the incremental report would not arrive. */

@@ -10,6 +10,7 @@ import org.keelfs.core.BlockId;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.DistinctIntList;
 import org.keelfs.metadata.block.HolderDecoder;
 import org.keelfs.metadata.block.HolderDigest;
 import org.keelfs.metadata.block.Replica;
@@ -23,17 +24,20 @@ import org.keelfs.metadata.proto.ServiceState;
  * thread, without allocating. Off the apply thread its answers are only hints.
  */
 final class BlockAssessment {
+    /** The work for a block with more replicas is limited separately, because each of its events costs as much as many blocks. */
+    static final int MAX_USUAL_REPLICA_COUNT = 16;
+
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final BitSet presumedAbsentVolumes;
     private final IntArrayList volumeIndexes = new IntArrayList();
-    private final IntArrayList rackIndexes = new IntArrayList();
-    private final IntArrayList countedNodes = new IntArrayList();
-    private final IntArrayList leavingNodes = new IntArrayList();
-    private final IntArrayList presentNodes = new IntArrayList();
-    private final IntArrayList holderNodes = new IntArrayList();
-    private final IntArrayList likelyNodes = new IntArrayList();
-    private final IntArrayList unreportedNodes = new IntArrayList();
+    private final DistinctIntList rackIndexes = new DistinctIntList();
+    private final DistinctIntList countedNodes = new DistinctIntList();
+    private final DistinctIntList leavingNodes = new DistinctIntList();
+    private final DistinctIntList presentNodes = new DistinctIntList();
+    private final DistinctIntList holderNodes = new DistinctIntList();
+    private final DistinctIntList likelyNodes = new DistinctIntList();
+    private final DistinctIntList unreportedNodes = new DistinctIntList();
     private final HolderDecoder decoder = new HolderDecoder();
     private IntList newerNodes = IntList.of();
     private long blockId;
@@ -72,13 +76,13 @@ final class BlockAssessment {
             RosterNode node = cluster.roster().getNode(volume.nodeIndex());
             boolean present = isPresent(volume, presumedAbsentVolumes) && !deletingNodes.contains(node.index());
             if (present) {
-                addDistinct(presentNodes, node.index());
+                presentNodes.add(node.index());
             }
             hasReplicaOnLostVolume |= volume.isLost();
             if (isLeaving(node)) {
-                addDistinct(leavingNodes, node.index());
-            } else if (addDistinct(countedNodes, node.index())) {
-                addDistinct(rackIndexes, node.rackIndex());
+                leavingNodes.add(node.index());
+            } else if (countedNodes.add(node.index())) {
+                rackIndexes.add(node.rackIndex());
                 absentCount += present ? 0 : 1;
             }
         }
@@ -178,8 +182,8 @@ final class BlockAssessment {
     /** Returns whether the block's digest names exactly the nodes that have reported a current replica. */
     boolean hasExactDigest() {
         holderNodes.clear();
-        holderNodes.addAll(countedNodes);
-        holderNodes.addAll(leavingNodes);
+        holderNodes.addAllAbsent(countedNodes);
+        holderNodes.addAllAbsent(leavingNodes);
         return HolderDigest.computeDigest(holderNodes) == cluster.blocks().getHolderDigest(blockId);
     }
 
@@ -198,7 +202,7 @@ final class BlockAssessment {
      */
     int computeDigest(NodeCounts counts, IntList expectedNodes, IntList denyingNodes, IntList addedNodes) {
         collectReportedHolders();
-        addAllDistinct(holderNodes, expectedNodes);
+        holderNodes.addAllAbsent(expectedNodes);
         PossibleHolders possibleHolders = counts.possibleHolders();
         if (!possibleHolders.isEmpty()) {
             IntList namedNodes = decodeDigest(possibleHolders, denyingNodes);
@@ -211,11 +215,11 @@ final class BlockAssessment {
             for (int position = 0; position < namedNodes.size(); position++) {
                 int nodeIndex = namedNodes.getInt(position);
                 if (mayHoldUnreportedReplica(counts, nodeIndex) && !denyingNodes.contains(nodeIndex)) {
-                    addDistinct(holderNodes, nodeIndex);
+                    holderNodes.add(nodeIndex);
                 }
             }
         }
-        addAllDistinct(holderNodes, addedNodes);
+        holderNodes.addAllAbsent(addedNodes);
         return HolderDigest.computeDigest(holderNodes);
     }
 
@@ -327,14 +331,14 @@ final class BlockAssessment {
     /** Sets {@code holderNodes}. A corrupt replica can be reinstated, and a seal can make an open one current. */
     private void collectReportedHolders() {
         holderNodes.clear();
-        holderNodes.addAll(countedNodes);
-        holderNodes.addAll(leavingNodes);
+        holderNodes.addAllAbsent(countedNodes);
+        holderNodes.addAllAbsent(leavingNodes);
         for (ClassifiedReplica classified : findOutdatedReplicas()) {
             Replica replica = classified.replica();
             if (cluster.locations().isBounded(replica)
                     || (replica.status() == ReplicaStatus.REPLICA_STATUS_UNFINALIZED
                             && replica.stamp() >= cluster.blocks().getStamp(blockId))) {
-                addDistinct(holderNodes, classified.nodeIndex());
+                holderNodes.add(classified.nodeIndex());
             }
         }
     }
@@ -342,8 +346,8 @@ final class BlockAssessment {
     /** Returns the nodes that the journaled digest names, or null if {@code holderNodes} and {@code formerHolders} do not tell. */
     private @Nullable IntList decodeDigest(PossibleHolders possibleHolders, IntList formerHolders) {
         likelyNodes.clear();
-        likelyNodes.addAll(holderNodes);
-        addAllDistinct(likelyNodes, formerHolders);
+        likelyNodes.addAllAbsent(holderNodes);
+        likelyNodes.addAllAbsent(formerHolders);
         // A block without a reported replica has no source either.
         return likelyNodes.isEmpty()
                 ? null
@@ -359,7 +363,7 @@ final class BlockAssessment {
                 && mayHoldUnreportedReplica(counts, nodeIndex)
                 && !countedNodes.contains(nodeIndex)
                 && !isLeaving(cluster.roster().getNode(nodeIndex))) {
-            addDistinct(unreportedNodes, nodeIndex);
+            unreportedNodes.add(nodeIndex);
         }
     }
 
@@ -370,15 +374,5 @@ final class BlockAssessment {
         }
         return !counts.answeredNodes().get(nodeIndex)
                 || findOutdatedReplicas().stream().noneMatch(classified -> classified.nodeIndex() == nodeIndex);
-    }
-
-    private static void addAllDistinct(IntArrayList values, IntList addedValues) {
-        for (int position = 0; position < addedValues.size(); position++) {
-            addDistinct(values, addedValues.getInt(position));
-        }
-    }
-
-    private static boolean addDistinct(IntArrayList values, int value) {
-        return !values.contains(value) && values.add(value);
     }
 }

@@ -2,7 +2,8 @@ package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
 import org.keelfs.metadata.table.HashIndex;
 import org.keelfs.metadata.table.RowTable;
@@ -65,14 +66,17 @@ final class BlockNodeQueue {
     }
 
     int[] getNodes(long blockId) {
-        int[] nodeIndexes = NO_NODES;
-        for (int row = findFirstCandidate(blockId); row != 0; row = index.getNextCandidate(row)) {
+        int firstRow = findFirstCandidate(blockId);
+        if (firstRow == 0) {
+            return NO_NODES;
+        }
+        IntList nodeIndexes = new IntArrayList(0);
+        for (int row = firstRow; row != 0; row = index.getNextCandidate(row)) {
             if (rows.getLong(row, BLOCK_ID) == blockId) {
-                nodeIndexes = Arrays.copyOf(nodeIndexes, nodeIndexes.length + 1);
-                nodeIndexes[nodeIndexes.length - 1] = rows.getInt(row, NODE_INDEX);
+                nodeIndexes.add(rows.getInt(row, NODE_INDEX));
             }
         }
-        return nodeIndexes;
+        return nodeIndexes.toIntArray();
     }
 
     /** Adds a pair at the end, or moves it there. */

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.metadata.block.DistinctIntList;
 import org.keelfs.metadata.order.OrderSender;
 
 /**
@@ -47,10 +49,9 @@ final class PendingDeletions {
         List<Deletion> deletions = deletionsBySlot.isEmpty() ? null : deletionsBySlot.get(BlockId.getSlot(blockId));
         return deletions == null
                 ? IntList.of()
-                : IntList.of(deletions.stream()
+                : DistinctIntList.copyOf(IntArrayList.toList(deletions.stream()
                         .filter(deletion -> deletion.blockId == blockId)
-                        .mapToInt(deletion -> deletion.nodeIndex)
-                        .toArray());
+                        .mapToInt(deletion -> deletion.nodeIndex)));
     }
 
     /** Returns a bit for each of the 64 slots from {@code firstSlot} on, which is set if the slot has an entry. */

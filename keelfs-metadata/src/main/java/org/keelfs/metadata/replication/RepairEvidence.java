@@ -17,6 +17,7 @@ import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.DistinctIntList;
 import org.keelfs.metadata.membership.RosterListener;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.proto.CopyTargets;
@@ -372,7 +373,8 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         if (!cluster.isClosed(blockId)) {
             return _ -> true;
         }
-        IntList currentNodes = IntList.of(cluster.locations().getCurrentNodes(blockId));
+        IntList currentNodes =
+                DistinctIntList.copyOf(IntList.of(cluster.locations().getCurrentNodes(blockId)));
         return nodeIndex ->
                 currentNodes.contains(nodeIndex) || (cluster.roster().isLost(nodeIndex) && !isStreaming(nodeIndex));
     }

@@ -1,6 +1,8 @@
 package org.keelfs.metadata.replication;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.time.Duration;
 import java.util.Arrays;
 import org.keelfs.core.BlockId;
@@ -38,6 +40,11 @@ final class RepairQueue implements AutoCloseable {
     private final CopyLog copyLog;
     private final BlockAssessment assessment;
     private final QueuedSlots queuedSlots;
+
+    /** Blocks with many replicas whose events have not been assessed yet. A slice is scheduled while there are any. */
+    private final LongLinkedOpenHashSet deferredBlockIds = new LongLinkedOpenHashSet();
+
+    private final IntArrayList volumeIndexes = new IntArrayList();
     private boolean limitedByRacks;
     private boolean sliceScheduled;
     private long rackMoveCount;
@@ -101,6 +108,27 @@ final class RepairQueue implements AutoCloseable {
 
     /** Queues the block if it needs work. Accepts any block id, also while a record is being applied. */
     void enqueueBlock(long blockId) {
+        if (closed || !cluster.isClosed(blockId) || deferredBlockIds.contains(blockId)) {
+            return;
+        }
+        cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
+        if (volumeIndexes.size() <= BlockAssessment.MAX_USUAL_REPLICA_COUNT) {
+            assessBlock(blockId);
+        } else if (deferredBlockIds.add(blockId) && deferredBlockIds.size() == 1) {
+            cluster.applyLoop().schedule(SLICE_DELAY, this::assessDeferredBlocks);
+        }
+    }
+
+    private void assessDeferredBlocks() {
+        for (SliceBudget budget = new SliceBudget(cluster); !deferredBlockIds.isEmpty() && budget.tryTakeBlock(); ) {
+            assessBlock(deferredBlockIds.removeFirstLong());
+        }
+        if (!deferredBlockIds.isEmpty()) {
+            cluster.applyLoop().schedule(SLICE_DELAY, this::assessDeferredBlocks);
+        }
+    }
+
+    private void assessBlock(long blockId) {
         if (closed || !assessment.assessBlock(blockId)) {
             return;
         }
@@ -193,7 +221,8 @@ final class RepairQueue implements AutoCloseable {
             return Attempt.IMPOSSIBLE;
         }
         if (assessment.getShortfall() > 0) {
-            IntList unreportedNodes = assessment.findUnreportedNodes(counts, assessment.getShortfall());
+            IntList unreportedNodes =
+                    new IntArrayList(assessment.findUnreportedNodes(counts, assessment.getShortfall()));
             unreportedNodes.removeAll(expectedNodes);
             expectedNodes.addAll(unreportedNodes);
         }

@@ -19,6 +19,7 @@ import org.keelfs.core.order.proto.DeleteOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.DistinctIntList;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -37,7 +38,15 @@ final class ReplicaTrimmer {
     /** The time for the deletions to be reported, so that they are not ordered twice. Safety does not depend on it. */
     private static final Duration SETTLE_DELAY = Duration.ofSeconds(2);
 
-    private record Trim(ReplicaVersion version, int[] survivors, Int2ObjectMap<ReplicaVersion> victimsByNode) {}
+    /** Bounds the orders of the running trims of blocks with many replicas, whose results and reports all reach the apply thread. */
+    private static final int MAX_BULK_ORDER_COUNT = 8192;
+
+    private record Trim(ReplicaVersion version, int[] survivors, Int2ObjectMap<ReplicaVersion> victimsByNode) {
+        int countBulkOrders() {
+            int orderCount = survivors.length + victimsByNode.size();
+            return orderCount > BlockAssessment.MAX_USUAL_REPLICA_COUNT ? orderCount : 0;
+        }
+    }
 
     private final ClusterView cluster;
     private final BlockPlacement placement;
@@ -49,6 +58,7 @@ final class ReplicaTrimmer {
     private final LongSet trimmedBlockIds = new LongOpenHashSet();
     private final Long2IntMap preferredVictimsByBlockId = new Long2IntOpenHashMap();
     private final Int2IntOpenHashMap verificationCounts = new Int2IntOpenHashMap();
+    private int bulkOrderCount;
 
     /** {@code completionListener} gets a trim's block when its verification has ended, and again when it has settled. */
     ReplicaTrimmer(
@@ -98,13 +108,13 @@ final class ReplicaTrimmer {
         if (isTrimming(block.getBlockId()) || block.hasReplicaOnLostVolume() || survivors.size() < block.getTarget()) {
             return Attempt.IMPOSSIBLE;
         }
+        if (survivors.size() > BlockAssessment.MAX_USUAL_REPLICA_COUNT && bulkOrderCount >= MAX_BULK_ORDER_COUNT) {
+            return Attempt.BUSY;
+        }
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
         Int2ObjectMap<ReplicaVersion> victimsByNode = new Int2ObjectOpenHashMap<>(2);
-        while (survivors.size() > block.getTarget()) {
-            int victim = chooseVictim(survivors, block.getNewerNodes(), version.getBlockId());
-            survivors.rem(victim);
-            victimsByNode.put(victim, version);
-        }
+        chooseVictims(survivors, block).forEach(victim -> victimsByNode.put(victim, version));
+        survivors.removeIf(victimsByNode::containsKey);
         for (ClassifiedReplica classified : block.findOutdatedReplicas()) {
             if (cluster.liveness().isResponsive(classified.nodeIndex())
                     && cluster.isVolumeStreaming(classified.replica().volumeIndex())) {
@@ -126,22 +136,29 @@ final class ReplicaTrimmer {
         return Attempt.STARTED;
     }
 
-    /** Returns the most loaded holder in the most crowded rack that is not in {@code keptNodes}. The block id breaks ties evenly. */
-    private int chooseVictim(IntList holders, IntList keptNodes, long blockId) {
-        return holders.intStream()
-                .filter(nodeIndex -> !keptNodes.contains(nodeIndex))
-                .boxed()
-                .max(Comparator.<Integer>comparingInt(nodeIndex -> placement.countInSameRack(holders, nodeIndex))
-                        .thenComparing(nodeIndex -> nodeIndex == preferredVictimsByBlockId.getOrDefault(blockId, -1))
-                        .thenComparingInt(placement::getLoad)
-                        .thenComparingLong(nodeIndex -> HashCommon.murmurHash3(blockId * 31 + nodeIndex)))
-                .orElseThrow();
+    /** Returns the excess ones of {@code holders}: the most loaded in the most crowded racks. The block id breaks ties evenly. */
+    private IntList chooseVictims(IntList holders, BlockAssessment block) {
+        long blockId = block.getBlockId();
+        int preferredVictim = preferredVictimsByBlockId.getOrDefault(blockId, -1);
+        // A heartbeat can change a load during the sort.
+        Int2IntOpenHashMap loadsByNode = new Int2IntOpenHashMap(holders.size());
+        holders.forEach(nodeIndex -> loadsByNode.put(nodeIndex, placement.getLoad(nodeIndex)));
+        Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(nodeIndex -> nodeIndex == preferredVictim)
+                .thenComparingInt(nodeIndex -> loadsByNode.get(nodeIndex.intValue()))
+                .thenComparingLong(nodeIndex -> HashCommon.murmurHash3(blockId * 31 + nodeIndex));
+        return ExcessReplicas.chooseVictims(
+                holders,
+                holders.size() - block.getTarget(),
+                DistinctIntList.copyOf(block.getNewerNodes())::contains,
+                nodeIndex -> cluster.roster().getNode(nodeIndex).rackIndex(),
+                order::compare);
     }
 
     private void confirmSurvivors(Trim trim) {
         long blockId = trim.version().getBlockId();
         int verifier = trim.survivors()[0];
         trimmedBlockIds.add(blockId);
+        bulkOrderCount += trim.countBulkOrders();
         verificationCounts.addTo(verifier, 1);
         OrderGroup.sendToAll(
                 trim.survivors(),
@@ -152,7 +169,7 @@ final class ReplicaTrimmer {
                     if (confirmedNodes.length == trim.survivors().length && isStillJustified(trim)) {
                         deleteVictims(trim);
                     } else {
-                        settleTrim(blockId);
+                        settleTrim(trim);
                     }
                     completionListener.accept(blockId);
                 });
@@ -192,12 +209,14 @@ final class ReplicaTrimmer {
                                 onResult.accept(result);
                             });
                 },
-                _ -> settleTrim(blockId));
+                _ -> settleTrim(trim));
     }
 
-    private void settleTrim(long blockId) {
+    private void settleTrim(Trim trim) {
+        long blockId = trim.version().getBlockId();
         cluster.applyLoop().schedule(SETTLE_DELAY, () -> {
             trimmedBlockIds.remove(blockId);
+            bulkOrderCount -= trim.countBulkOrders();
             completionListener.accept(blockId);
         });
     }

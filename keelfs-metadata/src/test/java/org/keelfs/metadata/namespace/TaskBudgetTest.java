@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace;
 
-import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.namespace.snapshot.DirectorySnapshots.MAX_ROOT_COUNT;
 import static org.keelfs.metadata.namespace.snapshot.DirectorySnapshots.MAX_SNAPSHOTS_PER_ROOT;
@@ -33,6 +32,7 @@ import org.keelfs.metadata.api.ClientRequest.DeleteSnapshot;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.ClientRequest.ListSnapshots;
 import org.keelfs.metadata.api.ClientRequest.ReadChanges;
+import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.ScheduleSnapshots;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;

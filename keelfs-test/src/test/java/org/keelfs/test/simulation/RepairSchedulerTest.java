@@ -22,6 +22,7 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.RepairProgress;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -49,6 +50,21 @@ class RepairSchedulerTest {
 
         assertThat(usedNodes).hasSize(9);
         cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void raisesAndLowersAHighReplicationWithOneOrderPerReplica() throws IOException {
+        ScriptedCluster large = new ScriptedCluster(1, 24, Map.of());
+        long blockId = large.writeFile("/file", 3);
+
+        for (int replication : List.of(20, 24, 3)) {
+            large.simulation.awaitResult(large.submitCall(new ClientRequest.SetReplication("/file", replication)));
+            large.runSeconds(10);
+            assertThat(large.findHolders(blockId)).hasSize(replication);
+        }
+
+        assertThat(large.countRacks(blockId)).isEqualTo(3);
+        large.assertOrderCounts(21, 21);
     }
 
     @ParameterizedTest

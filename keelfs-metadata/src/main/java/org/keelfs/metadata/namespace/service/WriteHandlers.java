@@ -1,10 +1,10 @@
 package org.keelfs.metadata.namespace.service;
 
+import static org.keelfs.metadata.namespace.service.CallHandlers.requireType;
+
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Cancellable;
-import static org.keelfs.metadata.namespace.service.CallHandlers.requireType;
-
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
@@ -124,7 +124,8 @@ final class WriteHandlers {
 
     private void checkLeases() {
         boolean paused = support.cluster().replicas().findSafeModeReason() != null;
-        nextLeaseSlice = paused || leaseManager.checkLeases() ? null : loop.schedule(LEASE_SLICE_INTERVAL, this::checkLeases);
+        nextLeaseSlice =
+                paused || leaseManager.checkLeases() ? null : loop.schedule(LEASE_SLICE_INTERVAL, this::checkLeases);
     }
 
     /** Deletes the targets of the prefix copies that a migration from feature version 1 to 3 has interrupted. */

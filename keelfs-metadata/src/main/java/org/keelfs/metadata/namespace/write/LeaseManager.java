@@ -1,22 +1,21 @@
 package org.keelfs.metadata.namespace.write;
 
-import java.util.Iterator;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.function.LongConsumer;
-import com.google.common.collect.Iterators;
-import org.keelfs.metadata.table.RowBudget;
 import static java.util.Objects.requireNonNullElseGet;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientException;
@@ -44,6 +43,7 @@ import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 import org.keelfs.metadata.retry.CallOutcome;
+import org.keelfs.metadata.table.RowBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -231,7 +231,8 @@ public final class LeaseManager {
     }
 
     private void addIfDue(Lease lease) {
-        if (state.isReachable(lease.getInode()) && !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode()))) {
+        if (state.isReachable(lease.getInode())
+                && !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode()))) {
             dueLeases.add(lease);
         }
     }
