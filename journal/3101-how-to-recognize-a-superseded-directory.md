@@ -21,6 +21,7 @@ process can know which one is current.
 - That a majority suffices for a server's entry. That snapshot forgets it (`BUG_REGISTER_ON_MAJORITY`), so it needs what a commit needs.
 - That a majority of superseded directories cannot be detected. The first of them was registered on the others, while those were still current.
 - The first version made its entries before a new journal had its namespace id, which clears the marks. And a removed server entered itself again at every report, until the simulation ran out of memory.
+- The first commit also applied a replaced journal's table to restored nodes, so a server that had kept its directory never loaded. Only `RestoreOnRestartedNodesIT` showed that; `SupersededDirectoryTest` now does too.
 
 **Model:** `model/directories.pml`. It finds all 8 planted bugs. Its one counterexample was its own mistake: a writer counted a node's acknowledgement without the report that precedes it.
 

@@ -2,6 +2,9 @@ package org.keelfs.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,6 +14,9 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.journal.backup.BackupDirectory;
+import org.keelfs.journal.node.NodeRestorer;
+import org.keelfs.journal.proto.BackupManifest;
 import org.keelfs.journal.proto.LogReply;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.sim.SimulatedDisk;
@@ -170,6 +176,30 @@ class SupersededDirectoryTest {
         cluster.startStoppedNodes();
 
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void serversThatKeptTheirDirectoriesAcceptRestoredNodes() throws IOException {
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        Path backupPath = Path.of("/backup");
+        for (int index = 0; index < nodes.size(); index++) {
+            SimulatedNode machine = nodes.get(index);
+            machine.getDisk().erase();
+            BackupDirectory backup = new BackupDirectory(machine.getDisk(), backupPath);
+            backup.create();
+            backup.writeManifest(BackupManifest.newBuilder()
+                    .setClusterId("test")
+                    .setNamespaceId(cluster.history.getNamespaceId())
+                    .build());
+            new NodeRestorer(machine.start(), cluster.configuration, backupPath, 1_800_000_000L)
+                    .restore(index, SimulatedJournal.DIRECTORY, List.of(ByteString.EMPTY));
+            machine.crash();
+        }
+        cluster.startStoppedJournalNodes();
+
+        ModelServer server = new ModelServer(servers.get(0).start(), cluster.configuration, 0, new History());
+
+        simulation.runUntil(server::isActive);
     }
 
     @Test

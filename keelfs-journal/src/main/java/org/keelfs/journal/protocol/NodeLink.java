@@ -125,6 +125,8 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
     void disconnectIfSuperseded() {
         if (connection != null
                 && getReport().getVoting()
+                // The table of a replaced journal says nothing about a restored node.
+                && report.getMarks().getIdentity().equals(links.getIdentity())
                 && Directories.isNodeSuperseded(links.getDirectories(), index, report.getDirectoryId())) {
             connection.close();
             onClosed("it runs on a superseded directory");
