@@ -61,8 +61,9 @@ A returning volume raises its blocks' bounds to all nodes.
 | Only a closed block awaits a copy | A copy finished during an append that changed nothing, and the close dropped its target (seed 3000044). |
 | A seal needs only the reported short replicas | An append left out a member whose report was late, and a truncate made its replica current (seed 3000034). The seal now awaits it. |
 | The count of returning volumes could stay as it was | A report that began before a starting server had replayed the failure, and ended after the promotion, was never counted (seed 3002153). |
+| A removal can be forgotten once the digest was computed | On 36 nodes, three trimmed replicas left the map before the apply thread knew their nodes, and the digest stayed undecodable. Removals are now kept until it is decoded. |
 
 ## Tests
 
-`UnrelatedNodeTest` has a case for each script; ten of its eleven cases failed before. Also `HolderDigestTest`, `HolderDecoderTest`, `UnfinalizedRepairTest` and the [simulator's check](3001-the-check-of-repair.md).
+`UnrelatedNodeTest` has a case for each script; each of its cases fails without its rule. Also `HolderDigestTest`, `HolderDecoderTest`, `UnfinalizedRepairTest` and the [simulator's check](3001-the-check-of-repair.md).
 `successorCopiesNothingForANodeThatReturnedOnlyToItsPredecessor` now loses its node in safe mode, because it had relied on the wait for an unrelated node.

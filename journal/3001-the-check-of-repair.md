@@ -29,4 +29,4 @@ A replica that passes a second verification counts once that report has arrived.
 
 ## What it found
 
-Five bugs, which [3000](3000-holder-digests.md) and [3002](3002-returning-volume-unlists-a-current-replica.md) list. Seed [900607](2790-the-final-check.md) was not traced: the code that it failed in is gone, and the seed now takes another course.
+Five of the bugs that [3000](3000-holder-digests.md) and [3002](3002-returning-volume-unlists-a-current-replica.md) list. Seed [900607](2790-the-final-check.md) was not traced: the code that it failed in is gone, and the seed now takes another course.

@@ -44,6 +44,7 @@ final class BlockAssessment {
     private int target;
     private int absentCount;
     private boolean hasReplicaOnLostVolume;
+    private boolean hasKeptUndecodedDigest;
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
         this(cluster, evidence, new BitSet(0));
@@ -201,6 +202,7 @@ final class BlockAssessment {
      * @param addedNodes copy targets that the journaled digest lacks
      */
     int computeDigest(NodeCounts counts, IntList expectedNodes, IntList denyingNodes, IntList addedNodes) {
+        hasKeptUndecodedDigest = false;
         collectReportedHolders();
         holderNodes.addAllAbsent(expectedNodes);
         PossibleHolders possibleHolders = counts.possibleHolders();
@@ -208,9 +210,8 @@ final class BlockAssessment {
             IntList namedNodes = decodeDigest(possibleHolders, denyingNodes);
             if (namedNodes == null) {
                 // Later reports can make the digest decodable, so it must not lack a node.
-                return addedNodes.isEmpty() && (holderNodes.isEmpty() || !hasUncountedReplica())
-                        ? cluster.blocks().getHolderDigest(blockId)
-                        : HolderDigest.UNKNOWN;
+                hasKeptUndecodedDigest = addedNodes.isEmpty() && (holderNodes.isEmpty() || !hasUncountedReplica());
+                return hasKeptUndecodedDigest ? cluster.blocks().getHolderDigest(blockId) : HolderDigest.UNKNOWN;
             }
             for (int position = 0; position < namedNodes.size(); position++) {
                 int nodeIndex = namedNodes.getInt(position);
@@ -221,6 +222,11 @@ final class BlockAssessment {
         }
         holderNodes.addAllAbsent(addedNodes);
         return HolderDigest.computeDigest(holderNodes);
+    }
+
+    /** Returns whether the last {@link #computeDigest} has returned the journaled digest, because it could not decode it. */
+    boolean hasKeptUndecodedDigest() {
+        return hasKeptUndecodedDigest;
     }
 
     /**

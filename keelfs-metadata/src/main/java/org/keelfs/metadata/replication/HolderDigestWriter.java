@@ -120,6 +120,8 @@ final class HolderDigestWriter implements AutoCloseable {
                 int digest = holders.computeDigest(blockId, copies.getPossibleTargetNodes(blockId), counts);
                 if (digest != cluster.blocks().getHolderDigest(blockId)) {
                     digests.addBlockIds(blockId).addDigests(digest);
+                } else if (holders.needsMoreDenials()) {
+                    continue;
                 }
             }
             if (holders.removeDenials(blockId)) {

@@ -14,7 +14,7 @@ final class HolderTracker {
     private final NodeCounter nodeCounter;
     private final BlockAssessment assessment;
 
-    /** The nodes that have said that they have no replica, until the block's next digest. */
+    /** The nodes that have said that they have no replica, until the block's next digest. They also help to decode the present one. */
     private final Long2ObjectMap<IntList> denyingNodesByBlockId = new Long2ObjectOpenHashMap<>();
 
     HolderTracker(ClusterView cluster, RepairEvidence evidence, NodeCounter nodeCounter) {
@@ -26,7 +26,8 @@ final class HolderTracker {
 
     /** Records that the node has no replica of the closed block, although one of its volumes may be unreported. */
     void recordDenial(long blockId, int nodeIndex) {
-        if (cluster.hasHolderDigests()
+        if (cluster.isClosed(blockId)
+                && cluster.blocks().getHolderDigest(blockId) != HolderDigest.UNKNOWN
                 && !nodeCounter.countNodes().possibleHolders().isEmpty()) {
             denyingNodesByBlockId
                     .computeIfAbsent(blockId, _ -> new IntArrayList(1))
@@ -38,6 +39,11 @@ final class HolderTracker {
     /** Forgets the block's denials, and returns whether it had any. */
     boolean removeDenials(long blockId) {
         return denyingNodesByBlockId.remove(blockId) != null;
+    }
+
+    /** Returns whether the last computation has kept a digest that further denials can make decodable. */
+    boolean needsMoreDenials() {
+        return assessment.hasKeptUndecodedDigest();
     }
 
     /** Returns the digest of a closed block that is being copied to {@code targetNodes}, which its journaled digest names. */

@@ -5,6 +5,7 @@ import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import org.keelfs.sim.SimulatedNode;
 class UnrelatedNodeTest {
     private static final int ABSENT_NODE = 8;
 
-    private final ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
+    private ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -143,18 +144,29 @@ class UnrelatedNodeTest {
         assertThat(cluster.explainBlock(blockId)).contains("storage-0").doesNotContain("storage-" + ABSENT_NODE);
     }
 
+    /** The cluster is too large for a search among all nodes, and the removals reach the replica map before the apply thread. */
     @Test
     void repairsALossAfterSeveralReplicasWereTrimmed() throws IOException {
-        long blockId = cluster.writeFile("/file", 7, 0, 1, 2, 3, 4, 5, 6);
+        cluster = new ScriptedCluster(1, 36, Map.of());
+        int fileCount = 20;
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < fileCount; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 8, 0, 1, 2, 3, 4, 5, 6, 7));
+        }
         restartServersWithoutAbsentNode();
-        cluster.call(new ClientRequest.SetReplication("/file", 2));
+        cluster.awaitActiveServer().setEventLoopDelay(Duration.ofMillis(1), Duration.ofMillis(2));
+        cluster.nodes.storageMachines.forEach(
+                node -> node.setWorkerDelay(Duration.ofMillis(20), Duration.ofMillis(40)));
+        for (int index = 0; index < fileCount; index++) {
+            cluster.call(new ClientRequest.SetReplication("/file-" + index, 2));
+        }
         cluster.runSeconds(5);
         cluster.failOver();
 
-        cluster.killAndDeclareLost(cluster.findHolders(blockId).getFirst());
+        cluster.killAndDeclareLost(cluster.findHolders(blockIds.getFirst()).getFirst());
         cluster.runSeconds(10);
 
-        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+        assertThat(blockIds).allMatch(blockId -> cluster.findHolders(blockId).size() == 2);
     }
 
     /** The node sends heartbeats, so the failing copies would fill its window. */
