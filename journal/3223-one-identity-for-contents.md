@@ -44,7 +44,8 @@ The same reasoning found three more: a stream ended early, or continued with oth
 - An open stream of a snapshot's file, or of any file in a cluster that was ever restored, can fail once with "has changed" when a server of this release first answers it.
 - After a restore, streams of unchanged files fail in the same way. The server cannot know which files the discarded history has extended.
 
-**What remains.** The stored rules need feature version 5. A compaction changes the HTTP tag of unchanged bytes. Two restores in a row, neither yet accepted, have one history id. If even the reserve of the
+**What remains.** The stored rules need feature version 5, except that of the first block: at version 4 an ordinary record of an attribute precedes that concat.
+`streamNoticesADeclaredLossAtFeatureVersion4` is expected to fail. A compaction changes the HTTP tag of unchanged bytes. Two restores in a row, neither yet accepted, have one history id. If even the reserve of the
 attribute table is full, a truncate is refused, but the other causes leave the marker as it is.
 
 **Test.** `ContentIdentityTest` checks after each of 10,000 random changes that different contents share no identity, and that unchanged ones keep theirs.

@@ -5,8 +5,11 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
+import org.keelfs.metadata.namespace.proto.UpdateXAttrEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.XAttrStore;
 
@@ -79,6 +82,23 @@ public final class TruncateMarkers {
         }
     }
 
+    /**
+     * Returns the edit that must precede a concat below {@link FeatureVersion#CONTENT_MARKERS}, whose record leaves the marker as it is,
+     * or null. The target is then empty, so no reader can see the state between the two.
+     */
+    public NamespaceEdit.@Nullable Builder planVersion4Concat(int firstSource, int target) {
+        if (blocks.isAtLeast(FeatureVersion.CONTENT_MARKERS)
+                || inodes.getBlockCount(target) > 0
+                || readValue(firstSource) == NONE
+                || !inodes.hasXAttrReserve(getMaxAddedBytes(target))) {
+            return null;
+        }
+        return NamespaceEdit.newBuilder()
+                .setUpdateXattr(UpdateXAttrEdit.newBuilder()
+                        .setInode(target)
+                        .setAttribute(encodeNextValue(target, readValue(firstSource))));
+    }
+
     /** Records that {@code file} may lack bytes that a reader has seen, by another cause than a truncate. */
     void recordLoss(int file) {
         recordDivergence(file, NONE);
@@ -106,8 +126,12 @@ public final class TruncateMarkers {
     }
 
     private void advanceMarker(int file, long precedingValue) {
+        inodes.updateXAttr(file, encodeNextValue(file, precedingValue), /* remove= */ false);
+    }
+
+    private StoredXAttr encodeNextValue(int file, long precedingValue) {
         long count = Longs.max(decodeCount(readValue(file)), decodeCount(precedingValue), blocks.getLastStamp()) + 1;
-        inodes.updateXAttr(file, encodeValue(count | Long.MIN_VALUE), /* remove= */ false);
+        return encodeValue(count | Long.MIN_VALUE);
     }
 
     private static long decodeCount(long value) {

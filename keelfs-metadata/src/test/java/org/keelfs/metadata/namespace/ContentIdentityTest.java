@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest.AllowSnapshots;
@@ -41,6 +42,7 @@ import org.keelfs.metadata.s3.proto.ObjectHeader;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.OpenObjectRequest;
 import org.keelfs.metadata.table.HeapTableMemory;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Different contents never share an identity, and unchanged contents keep theirs. A character stands for {@link #UNIT_BYTES} bytes. */
 class ContentIdentityTest extends NamespaceFixture {
@@ -109,8 +111,12 @@ class ContentIdentityTest extends NamespaceFixture {
         }
     }
 
-    @Test
-    void streamNoticesTheConcatOfItsTruncatedFile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void streamNoticesTheConcatOfItsTruncatedFile(boolean atVersion4) {
+        if (atVersion4) {
+            startAtVersion4();
+        }
         overwriteFile("/data/a", 3);
         checkIdentities();
         truncateFile("/data/a", 1);
@@ -136,6 +142,29 @@ class ContentIdentityTest extends NamespaceFixture {
 
     @Test
     void keepsTheAttributesOfFeatureVersion4() {
+        startAtVersion4();
+        uploadObject("/data/a");
+        checkIdentities();
+
+        featureVersion.raiseTo(FeatureVersion.CONTENT_MARKERS);
+
+        checkIdentities();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Before feature version 5 is finalized, a stream does not notice that a declared loss has shortened its file",
+            failure = "contents for StreamKey")
+    void streamNoticesADeclaredLossAtFeatureVersion4() {
+        startAtVersion4();
+        overwriteFile("/data/a", 1);
+        loseFlushedBytes("/data/a");
+
+        checkIdentities();
+    }
+
+    private void startAtVersion4() {
         featureVersion = new FeatureVersion();
         featureVersion.raiseTo(FeatureVersion.V4);
         HeapTableMemory memory = new HeapTableMemory(TABLE_BYTES);
@@ -143,12 +172,6 @@ class ContentIdentityTest extends NamespaceFixture {
         StateImage oldImage = new StateImage(blocks, new NamespaceState(memory, blocks));
         records.forEach(oldImage.namespace()::apply);
         failOver(oldImage);
-        uploadObject("/data/a");
-        checkIdentities();
-
-        featureVersion.raiseTo(FeatureVersion.CONTENT_MARKERS);
-
-        checkIdentities();
     }
 
     private void changeFiles(List<String> paths) {

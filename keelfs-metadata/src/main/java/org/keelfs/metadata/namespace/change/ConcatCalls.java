@@ -12,6 +12,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.TruncateMarkers;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
@@ -71,6 +72,11 @@ public final class ConcatCalls {
         checkArgument(sources.size() == request.sourcePaths().size(), request.targetPath(), "is given a source twice");
         Limits.checkRange(ErrorKind.IO, "The number of blocks in a file", blockCount, 0, maxBlockCount);
         state.getQuotas().checkFileGrowth(file, addedBytes);
+        NamespaceEdit.Builder markerEdit =
+                new TruncateMarkers(state).planVersion4Concat(sources.iterator().nextInt(), file);
+        if (markerEdit != null) {
+            edits.appendServerEdit(markerEdit);
+        }
         edits.appendCallEdit(
                 call,
                 NamespaceEdit.newBuilder()
