@@ -8,6 +8,8 @@ Found by an independent tester (a model), with the systemd unit's `storage.kill-
 
 **Fix.** It reads both from the lease. A node is spared while the other running members are fewer than that minimum. A Go stream spares it for a minute, because after that an error serves its program better than an endless wait.
 
+A second independent tester (a model) then failed a Java stream with Hadoop's defaults on three nodes: it needs a replacement. A pipeline without one now counts like a Go stream (`sparesAMemberThatNoNodeCanReplace`).
+
 **Cost.** While a Go stream writes to a hung node, default Java clients wait for it until their own timeout, or for that minute.
 
 **Tests.** `StorageSupervisorTest.sparesAMemberOfAPipelineThatHasOnlyItsMinimumReplicaCount` and `sparesAMemberOfAWriterThatCannotDropItUntilTheTimeout`.

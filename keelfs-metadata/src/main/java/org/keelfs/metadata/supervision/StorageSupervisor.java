@@ -1,5 +1,6 @@
 package org.keelfs.metadata.supervision;
 
+import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ public final class StorageSupervisor {
     /** How long after a probe's start a standby keeps its result, for a failover just before the active's kill. */
     static final Duration MAX_PROBE_AGE = PROBE_TIMEOUT.plusSeconds(1);
 
-    /** A kill fails a writer that cannot drop a member. Such a writer has no timeout either, so after this long an error serves it better. */
+    /** A kill fails a writer that cannot drop a member. Such a writer can wait for ever, so after this long an error serves it better. */
     static final Duration UNRECOVERABLE_WRITER_TIMEOUT = Duration.ofSeconds(60);
 
     static final Duration RATE_WINDOW = Duration.ofMinutes(1);
@@ -139,12 +140,20 @@ public final class StorageSupervisor {
                 .toList();
     }
 
-    /** Returns whether the pipeline's write can fail if the node is killed. No replacement is assumed to exist. */
+    /** Returns whether the pipeline's write can fail if the node is killed. */
     private boolean dependsOnNode(Pipeline pipeline, Observation node) {
         return Arrays.stream(pipeline.members()).anyMatch(member -> member == node.process.nodeIndex())
                 && (Arrays.stream(pipeline.members()).filter(this::isRunning).count() < pipeline.minReplicaCount()
-                        || (!pipeline.recoverable()
+                        || (!canDropMember(pipeline)
                                 && node.silentCheckCount < UNRECOVERABLE_WRITER_TIMEOUT.dividedBy(CHECK_INTERVAL)));
+    }
+
+    /** At replication 3 or more, a Java writer with Hadoop's defaults fails unless it gets a replacement. */
+    private boolean canDropMember(Pipeline pipeline) {
+        return pipeline.recoverable()
+                && (pipeline.minReplicaCount() < 2
+                        || observationsByNode.keySet().stream()
+                                .anyMatch(node -> isRunning(node) && !Ints.contains(pipeline.members(), node)));
     }
 
     private boolean isRunning(int nodeIndex) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.supervision.ProcessControl;
@@ -116,6 +117,16 @@ class StorageSupervisorTest implements ProcessControl {
         assertThat(killedNodes).isEmpty();
         runChecks(Duration.ofSeconds(1));
         assertThat(killedNodes).containsExactly(4);
+    }
+
+    @Test
+    void sparesAMemberThatNoNodeCanReplace() {
+        pipelines.add(new Pipeline(IntStream.range(0, heartbeatSequences.length).toArray(), 2, true));
+        silentNodes.add(4);
+
+        runChecks(StorageSupervisor.UNRECOVERABLE_WRITER_TIMEOUT);
+
+        assertThat(killedNodes).isEmpty();
     }
 
     @Test
