@@ -19,4 +19,6 @@ refused call until finalization.
 That commit had also replaced the stored fixture of version 4 by one that later code wrote. The fixture is again one of release 0.4.0, and its log now has the records
 of trims, copies, a lease recovery, a lost node, operators' actions and S3 uploads. It has none of delegation tokens, compactions or failed volumes.
 
+A single comparison replayed 105 logs that this release wrote at version 4, from `ReplayTest` and the simulator, with both releases. Every table and section was equal.
+
 **Test:** `UpgradeIT` uploads through a gateway of this release after every step.

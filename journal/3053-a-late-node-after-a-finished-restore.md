@@ -4,9 +4,12 @@
 
 **Cause.** One unreported block started a survey of every trash, which counted only reported holders.
 
-**Fix.** Once the restore has finished, the trash supplies only a block without any replica, and only when no node is awaited. A node that missed the restore is still surveyed
-at once by the server that ran it.
+**Fix.** Once the restore has finished, the trash supplies only a block without any replica. After `discard-history` it does so only when no node is awaited, unless
+the trash's node has missed the restore.
 
-**Cost.** After a failover, a replica in such a node's trash stays there until every other node has reported or is lost.
+**What went wrong.** The first fix waited for every awaited node, unless the same server had run the restore. Another tester (a model) then lost a file: its holder returned after a failover,
+an unrelated node was in maintenance, and the entry expired.
 
-**Test:** `RestoreClosedFilesTest.takesNothingFromTheTrashForALateNodeAfterTheRestoreHasFinished` failed before.
+**Cost.** Until `discard-history`, a block whose every holder is late takes one surplus replica from the trash. That is cheaper than losing the last one.
+
+**Tests:** In `RestoreClosedFilesTest`, `takesNothingFromTheTrashForALateNodeAfterTheRestoreHasFinished` failed before the first fix, and `readsTheTrashOfANodeThatMissedTheRestoreBesideAnAwaitedOne` before the second.

@@ -54,7 +54,7 @@ public final class StampCounter {
         historyDiscarded = true;
     }
 
-    boolean isHistoryDiscarded() {
+    public boolean isHistoryDiscarded() {
         return historyDiscarded;
     }
 

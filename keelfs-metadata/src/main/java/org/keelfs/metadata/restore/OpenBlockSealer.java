@@ -220,9 +220,11 @@ final class OpenBlockSealer {
             recovery.recordLossRisk(blockId, decision.lossRisk(), keptLength);
             return;
         }
-        int minCount = FileBlocks.computeMinReplicaCount(cluster.blocks().getReplication(blockId));
-        int[] targets = SealRule.selectCopyTargets(decision, candidates, minCount);
-        if (targets.length == 0 || recovery.isLossAccepted(blockId, keptLength)) {
+        int replication = cluster.blocks().getReplication(blockId);
+        int missingCount = FileBlocks.computeMinReplicaCount(replication)
+                - decision.holders().size();
+        int[] targets = SealRule.selectCopyTargets(decision, candidates, replication);
+        if (missingCount <= 0 || targets.length == 0 || recovery.isLossAccepted(blockId, keptLength)) {
             closeBlock(blockId, decision, decision.holders());
         } else if (cluster.safeMode().isOn()) {
             blockIdsAwaitingCopy.add(blockId);
@@ -246,9 +248,9 @@ final class OpenBlockSealer {
                         () -> {
                             runningCount--;
                             boolean canClose = canClose(blockId);
-                            if (canClose && copiedNodes.length < targets.length) {
+                            if (canClose && copiedNodes.length == 0) {
                                 recovery.recordLossRisk(
-                                        blockId, "too few nodes could copy its longest replica", decision.length());
+                                        blockId, "no other node could copy its longest replica", decision.length());
                             } else if (canClose) {
                                 closeBlock(
                                         blockId,

@@ -61,6 +61,7 @@ public final class RestoreManager implements AutoCloseable {
         if (blocks.getStampCounter().getIncarnation() == 0 || !editLog.isOpen()) {
             return;
         }
+        trash.recordLateNodes();
         sealer.dropDeletedBlocks();
         SafeModeStatus safeMode = cluster.safeMode().getStatus();
         boolean lacksReplicas = safeMode.coveredBlockCount() < blocks.getClosedBlockCount();

@@ -63,6 +63,10 @@ record RestoredBlocks(ClusterView cluster, EditLog editLog) {
         return cluster.safeMode().getStatus().restoring();
     }
 
+    boolean isHistoryDiscarded() {
+        return cluster.blocks().getStampCounter().isHistoryDiscarded();
+    }
+
     List<ClassifiedReplica> getReplicas(long blockId) {
         return cluster.locations().getReplicas(blockId);
     }

@@ -70,15 +70,15 @@ record SealRule(
     }
 
     /**
-     * Returns the nodes that need a copy of {@code decision} so that {@code minReplicaCount} have it, as far as other replicas exist. A
+     * Returns the nodes whose replica a copy of {@code decision} can replace, up to {@code replication}. A
      * later stamp is not replaced, because a newer backup may need it.
      */
-    static int[] selectCopyTargets(Decision decision, List<Candidate> candidates, int minReplicaCount) {
+    static int[] selectCopyTargets(Decision decision, List<Candidate> candidates, int replication) {
         return candidates.stream()
                 .filter(candidate -> !decision.holders().isEmpty()
                         && !decision.holders().contains(candidate.nodeIndex())
                         && candidate.stamp() <= decision.stamp())
-                .limit(Math.max(0, minReplicaCount - decision.holders().size()))
+                .limit(Math.max(0, replication - decision.holders().size()))
                 .mapToInt(Candidate::nodeIndex)
                 .toArray();
     }

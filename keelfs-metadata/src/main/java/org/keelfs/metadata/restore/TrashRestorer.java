@@ -2,7 +2,11 @@ package org.keelfs.metadata.restore;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.replication.ClusterView;
 
@@ -22,8 +26,8 @@ final class TrashRestorer implements AutoCloseable {
 
     private long accountingChangeNanos;
 
-    /** Whether the restore ran in this epoch, so that the nodes which missed it are known. */
-    private boolean hasSeenRestore;
+    /** The nodes that have had a volume in this epoch which had not reported since the restore. */
+    private final BitSet lateNodes = new BitSet();
 
     TrashRestorer(RestoredBlocks restored, OrderSender orders) {
         this.restored = restored;
@@ -32,6 +36,17 @@ final class TrashRestorer implements AutoCloseable {
         selector = new TrashSelector(restored);
         accountingChangeNanos = restored.getNowNanos();
         cluster.accounting().addListener(accountingListener);
+        recordLateNodes();
+    }
+
+    /** Call it before a returning volume's mark is removed. Feature version 4 has no such marks, so any node can be late. */
+    void recordLateNodes() {
+        boolean hasMarks = cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.HOLDER_DIGESTS);
+        for (RosterNode node : cluster.roster().getNodes()) {
+            if (!hasMarks || cluster.roster().hasVolume(node, RosterVolume::restored)) {
+                lateNodes.set(node.index());
+            }
+        }
     }
 
     /** Starts the surveys that are due. Returns false while one is running, or while they wait for reports. */
@@ -43,14 +58,14 @@ final class TrashRestorer implements AutoCloseable {
         while (surveys.size() < cluster.roster().getNodeCount()) {
             surveys.add(new TrashSurvey(restored, orders, selector, surveys.size()));
         }
-        boolean restoring = restored.isRestoring();
-        hasSeenRestore |= restoring;
-        // Afterwards, a block without a replica may have one on an unreported node (I8).
-        boolean startsAll =
-                restoring || cluster.accounting().copyPossibleHolders().isEmpty();
-        surveys.stream()
-                .filter(survey -> startsAll || (hasSeenRestore && !survey.hasListedTrash()))
-                .forEach(TrashSurvey::startIfDue);
+        // A block without a replica may have one on an unreported node (I8), but a trash entry expires meanwhile.
+        boolean startsAll = !restored.isHistoryDiscarded()
+                || cluster.accounting().copyPossibleHolders().isEmpty();
+        for (int nodeIndex = 0; nodeIndex < surveys.size(); nodeIndex++) {
+            if (startsAll || lateNodes.get(nodeIndex)) {
+                surveys.get(nodeIndex).startIfDue();
+            }
+        }
         return surveys.stream().noneMatch(TrashSurvey::isRunning);
     }
 

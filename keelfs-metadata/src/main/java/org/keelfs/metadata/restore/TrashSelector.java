@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreTrashOrder;
+import org.keelfs.core.order.proto.TrashPage;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Replica;
@@ -34,10 +35,10 @@ final class TrashSelector {
         blocks = restored.cluster().blocks();
     }
 
-    /** Returns at most one of the node's {@code entries} for each block. The caller passes the result to {@link #releaseItems}. */
-    List<RestoreTrashOrder.Item> selectItems(int nodeIndex, List<ReplicaVersion> entries) {
+    /** Returns at most one of the entries in the node's {@code page} for each block. The caller passes the result to {@link #releaseItems}. */
+    List<RestoreTrashOrder.Item> selectItems(int nodeIndex, TrashPage page) {
         List<RestoreTrashOrder.Item> items = new ArrayList<>();
-        entries.stream()
+        page.getReplicasList().stream()
                 .filter(entry ->
                         blocks.exists(entry.getBlockId()) && restored.isOfThisHistory(entry.getGenerationStamp()))
                 .collect(Collectors.groupingBy(ReplicaVersion::getBlockId, LinkedHashMap::new, Collectors.toList()))
@@ -57,7 +58,35 @@ final class TrashSelector {
                                 .build());
                     }
                 });
+        Set<Long> selectedBlockIds = items.stream()
+                .map(item -> item.getReplica().getBlockId())
+                .collect(Collectors.toCollection(HashSet::new));
+        for (ReplicaVersion entry : page.getCorruptReplicasList()) {
+            if (mayBeSalvaged(nodeIndex, entry) && selectedBlockIds.add(entry.getBlockId())) {
+                items.add(RestoreTrashOrder.Item.newBuilder().setReplica(entry).build());
+            }
+        }
         return items;
+    }
+
+    /** Returns whether the corrupt {@code entry} may start with bytes that no intact replica has. It never counts as a replica. */
+    private boolean mayBeSalvaged(int nodeIndex, ReplicaVersion entry) {
+        long blockId = entry.getBlockId();
+        if (!blocks.exists(blockId)
+                || !restored.isOfThisHistory(entry.getGenerationStamp())
+                || restoringNodesByBlockId.containsKey(blockId)
+                || restored.findReplica(blockId, nodeIndex) != null) {
+            return false;
+        }
+        return blocks.isOpen(blockId)
+                ? restored.findSealRule(blockId) != null
+                        && entry.getGenerationStamp() >= blocks.getStamp(blockId)
+                        && restored.getReplicas(blockId).stream()
+                                .noneMatch(classified -> restored.isUsable(classified.replica()))
+                : restored.cluster().locations().getCurrentNodes(blockId).length == 0
+                        && restored.cluster()
+                                .locations()
+                                .wouldBeCurrent(blockId, entry.getGenerationStamp(), entry.getLength() - 1);
     }
 
     /** Stops counting {@code items}, which have been reported or have failed. */

@@ -69,12 +69,6 @@ final class TrashSurvey {
                                 volume -> volume.isLost() || (wholeTrashListed && surveyedVolumes.get(volume.index())));
     }
 
-    /** Returns whether the latest run has listed the whole trash, in the current incarnation. */
-    boolean hasListedTrash() {
-        return wholeTrashListed
-                && incarnation == cluster.blocks().getStampCounter().getIncarnation();
-    }
-
     boolean hasFailed(long blockId) {
         return failedBlockIds.contains(blockId);
     }
@@ -113,7 +107,8 @@ final class TrashSurvey {
     private void requestPage(int startIndex) {
         ListTrashOrder.Builder order = ListTrashOrder.newBuilder()
                 .setEndStamp(cluster.blocks().getStampCounter().getIncarnationStart())
-                .setStartIndex(startIndex);
+                .setStartIndex(startIndex)
+                .setIncludesCorrupt(true);
         orders.sendOrder(nodeIndex, Order.newBuilder().setListTrash(order), result -> {
             if (result.getOutcome() == Outcome.OUTCOME_DONE) {
                 restorePage(startIndex, result.getTrashPage());
@@ -124,12 +119,12 @@ final class TrashSurvey {
     }
 
     private void restorePage(int startIndex, TrashPage page) {
-        List<RestoreTrashOrder.Item> items = selector.selectItems(nodeIndex, page.getReplicasList());
+        List<RestoreTrashOrder.Item> items = selector.selectItems(nodeIndex, page);
         Runnable next = page.getLast()
                 ? () -> finishRun(OrderResult.newBuilder()
                         .setOutcome(Outcome.OUTCOME_DONE)
                         .build())
-                : () -> requestPage(startIndex + page.getReplicasCount());
+                : () -> requestPage(startIndex + page.getReplicasCount() + page.getCorruptReplicasCount());
         if (items.isEmpty()) {
             next.run();
             return;

@@ -35,6 +35,7 @@ final class TrashListing {
 
     private final ReplicaStore store;
     private final long endStamp;
+    private final boolean includesCorrupt;
     private Queue<TrashedReplica> batch = new ArrayDeque<>();
     private int batchSize = MIN_BATCH_SIZE;
     private boolean lastBatch;
@@ -42,9 +43,10 @@ final class TrashListing {
     private @Nullable TrashedReplica lastReplica;
 
     /** Lists only the replicas whose stamp is below {@code endStamp}. */
-    TrashListing(ReplicaStore store, long endStamp) {
+    TrashListing(ReplicaStore store, long endStamp, boolean includesCorrupt) {
         this.store = store;
         this.endStamp = endStamp;
+        this.includesCorrupt = includesCorrupt;
     }
 
     /** Returns the number of replicas in all pages so far. */
@@ -76,7 +78,7 @@ final class TrashListing {
                 MinMaxPriorityQueue.orderedBy(ORDER).maximumSize(batchSize).create();
         LongAdder remainingCount = new LongAdder();
         store.visitTrash(trashed -> {
-            if (trashed.replica().state() != ReplicaState.CORRUPT
+            if ((includesCorrupt || trashed.replica().state() != ReplicaState.CORRUPT)
                     && trashed.replica().generationStamp() < endStamp
                     && (lastReplica == null || ORDER.compare(trashed, lastReplica) > 0)) {
                 replicas.offer(trashed);

@@ -50,7 +50,7 @@ final class TrashOrders {
         // A writer of the discarded history needs no metadata server to have its flushes acknowledged.
         store.stopWriters(order.getEndStamp());
         rejectionRechecker.run();
-        return takePage(new TrashListing(store, order.getEndStamp()));
+        return takePage(new TrashListing(store, order.getEndStamp(), order.getIncludesCorrupt()));
     }
 
     /** Tries every item. The result names the blocks of those that failed. */
@@ -94,11 +94,18 @@ final class TrashOrders {
     private OrderResult takePage(TrashListing listing) throws IOException {
         List<TrashedReplica> entries = listing.takePage();
         Map<ReplicaVersion, TrashedReplica> entriesByVersion = new HashMap<>();
-        entries.forEach(trashed -> entriesByVersion.put(getVersion(trashed), trashed));
+        TrashPage.Builder page = TrashPage.newBuilder().setLast(listing.isFinished());
+        for (TrashedReplica trashed : entries) {
+            ReplicaVersion version = getVersion(trashed);
+            if (trashed.replica().state() == ReplicaState.CORRUPT) {
+                entriesByVersion.putIfAbsent(version, trashed);
+                page.addCorruptReplicas(version);
+            } else {
+                entriesByVersion.put(version, trashed);
+                page.addReplicas(version);
+            }
+        }
         latestPage = entriesByVersion;
-        TrashPage.Builder page = TrashPage.newBuilder()
-                .addAllReplicas(entries.stream().map(TrashOrders::getVersion).toList())
-                .setLast(listing.isFinished());
         pausedListing.set(listing.isFinished() ? null : listing);
         return OrderResult.newBuilder()
                 .setOutcome(Outcome.OUTCOME_DONE)

@@ -280,6 +280,7 @@ class RestoreClosedFilesTest extends RestoreFixture {
         long blockId = cluster.writeFile("/single", 3);
         cluster.writeFile("/double", 3);
         restoreBackup(createBackup());
+        discardHistory();
         cluster.call(new ClientRequest.SetReplication("/single", 1));
         cluster.call(new ClientRequest.SetReplication("/double", 2));
         cluster.runSeconds(10);
@@ -301,6 +302,46 @@ class RestoreClosedFilesTest extends RestoreFixture {
         SimulatedBackup backup = createBackup();
         appendToFile("/file", JAVA_CLIENT);
         corruptLastByte(0, blockId);
+
+        startRestore(backup);
+        cluster.runSeconds(15);
+        cluster.declareBlocksLost();
+        cluster.runSeconds(60);
+
+        assertFile("/file", blockId, BLOCK_LENGTH, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsTheTrashOfANodeThatMissedTheRestoreBesideAnAwaitedOne(boolean discardsHistory) throws IOException {
+        cluster = new ScriptedCluster(1, 4, Map.of());
+        long blockId = cluster.writeFile("/file", 1, 0);
+        SimulatedBackup backup = createBackup();
+        deleteFile("/file");
+        getNode(0).crash();
+        startRestore(backup);
+        cluster.runSeconds(10);
+        if (discardsHistory) {
+            cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+            discardHistory();
+        }
+        getNode(1).crash();
+        cluster.restartServers();
+        cluster.runSeconds(10);
+
+        cluster.nodes.startNode(getNode(0));
+        cluster.runSeconds(10);
+
+        assertFile("/file", blockId, BLOCK_LENGTH, 1);
+    }
+
+    @Test
+    void salvagesATrashedReplicaThatIsDamagedInALaterAppend() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        SimulatedBackup backup = createBackup();
+        appendToFile("/file", JAVA_CLIENT);
+        corruptLastByte(0, blockId);
+        deleteFile("/file");
 
         startRestore(backup);
         cluster.runSeconds(15);
