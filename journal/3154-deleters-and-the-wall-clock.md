@@ -12,6 +12,8 @@ Its measure is now `ServingClock`, and I checked every background deleter agains
 | Empty staging directories | Wall time | Unchanged: they hold no data. | |
 | Storage nodes' trash, delegation tokens | Wall time, bounded by monotonic time | Unchanged | |
 
+**A bug in this fix.** A tester found that a bucket at `/` aged twice as fast, because a pass also visits that staging root for compactions. It now visits it once (`agesAnUploadOnceInABucketAtTheRoot`).
+
 **Rejected.** Ages in memory alone never reach seven days on a cluster that fails over weekly. Refusing every period before the newest done one would stop a schedule for as long as its clock had been ahead.
 
 **Cost.** One record for each unfinished upload every five minutes, and up to 64 for an idle watch. After an outage a rule keeps one more snapshot for one period.

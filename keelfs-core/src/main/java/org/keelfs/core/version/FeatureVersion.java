@@ -40,7 +40,7 @@ public final class FeatureVersion {
     /** A block's row bounds its number of replicas, and records change that bound. */
     public static final int REPLICA_BOUNDS = V4;
 
-    /** S3 copies an ACL to new directories, recognizes implicit ones by values instead of ids, and can make a replaced file private. */
+    /** S3 copies an ACL to new directories, and recognizes implicit ones by values instead of ids. */
     public static final int S3_INHERITED_ACCESS = V5;
 
     /** The journal records retried and conditional S3 requests by their invocation ids. */

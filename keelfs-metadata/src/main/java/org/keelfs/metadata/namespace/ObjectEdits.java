@@ -130,7 +130,7 @@ final class ObjectEdits {
     private int replaceFile(CommitObjectEdit edit, long timeMillis) {
         int replaced = edit.getReplacedInode();
         int ownershipId = inodes.getOwnershipId(replaced);
-        int permission = inodes.getPermission(replaced) & ~edit.getRemovedPermission();
+        int permission = inodes.getPermission(replaced);
         List<AclEntry> acl = acls.getAcl(replaced);
         treeEdits.deleteInode(replaced, timeMillis);
         int file = treeEdits.createPath(edit.getPath(), /* endsInDirectory= */ false, timeMillis);

@@ -367,11 +367,13 @@ class ObjectCallsTest extends NamespaceFixture {
     }
 
     @Test
-    void deletesNoDirectoryOfAnotherBucket() {
+    void deletesNothingOfAnInnerBucket() {
         makeDirectory("/data/inner", 0777);
         addBucket("inner", "/data/inner");
 
         assertRefused(ErrorKind.ACCESS_DENIED, createDelete("inner/"));
+        putObject("inner/a/key", 1);
+        assertRefused(ErrorKind.ACCESS_DENIED, createDelete("inner/a/key"));
     }
 
     @ParameterizedTest
@@ -437,18 +439,36 @@ class ObjectCallsTest extends NamespaceFixture {
     }
 
     @Test
-    void keepsAPrivateObjectFromOtherUsers() {
-        putObject("replaced", 1);
-        for (String key : List.of("new", "replaced")) {
-            CommitObjectRequest.Builder request = stageObject(key, 1);
-            request.getAttributesBuilder()
-                    .addHeadersBuilder()
-                    .setName("x-amz-acl")
-                    .setValue("private");
-            call(new CommitObject(request.build()));
+    void changesNothingForTheRepeatOfAConditionalUpload() {
+        CommitObjectRequest.Builder first = stageObject("key", 10).setCondition(IF_ABSENT);
+        first.getAttributesBuilder().setRequestId("invocation");
+        call(new CommitObject(first.build()));
+        long fileId = getStatus("/data/key").fileId();
+        call(new Append("/data/key", WRITER, true));
 
-            assertThat(getStatus("/data/" + key).permission()).isEqualTo(0600);
-        }
+        call(new CommitObject(stageObject("key", 10)
+                .setCondition(IF_ABSENT)
+                .setAttributes(first.getAttributes())
+                .build()));
+
+        assertThat(getStatus("/data/key").fileId()).isEqualTo(fileId);
+        assertThat(call(new GetContentSummary(BUCKET)).fileCount()).isEqualTo(1);
+    }
+
+    @Test
+    void agesAnUploadOnceInABucketAtTheRoot() {
+        user = SUPERUSER;
+        addBucket("root", "/");
+        ObjectName upload = ObjectName.newBuilder()
+                .setDirectory("/")
+                .setKey("key")
+                .setUploadId(UPLOAD_ID)
+                .build();
+        call(new StartUpload(StartUploadRequest.newBuilder().setName(upload).build()));
+
+        simulation.runFor(Duration.ofDays(6));
+
+        assertThat(listParts(upload)).isEmpty();
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.keelfs.metadata.namespace.object.ObjectChanges;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.Invocation;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
@@ -56,27 +55,10 @@ final class ObjectHeaders {
                 attributes.addHeadersBuilder().setName(name).setValue(value);
             }
         }
-        addAcl(request, attributes);
         S3Error.METADATA_TOO_LARGE.require(
                 metadataBytes <= MAX_METADATA_BYTES && attributes.build().getSerializedSize() <= MAX_STORED_BYTES,
                 "User metadata may have " + MAX_METADATA_BYTES + " bytes, and all stored headers " + MAX_STORED_BYTES);
         return attributes;
-    }
-
-    /** Returns the headers that a copy takes from its {@code source}. As on S3, its ACL is that of the request. */
-    static ObjectAttributes.Builder copyAttributes(S3Request request, ObjectAttributes source) {
-        ObjectAttributes.Builder attributes = ObjectAttributes.newBuilder();
-        source.getHeadersList().stream()
-                .filter(header -> isStoredName(header.getName()))
-                .forEach(attributes::addHeaders);
-        addAcl(request, attributes);
-        return attributes;
-    }
-
-    private static void addAcl(S3Request request, ObjectAttributes.Builder attributes) {
-        if (request.getHeader(ObjectChanges.PRIVATE_ACL.getName()).equals(ObjectChanges.PRIVATE_ACL.getValue())) {
-            attributes.addHeaders(ObjectChanges.PRIVATE_ACL);
-        }
     }
 
     /** Returns the commit of a whole object, with the conditions of the request. */

@@ -88,7 +88,7 @@ final class ObjectWrites {
             ObjectAttributes stored = source.getStatus().getAttributes();
             ObjectAttributes.Builder attributes = replacesHeaders
                     ? ObjectHeaders.parseAttributes(request)
-                    : ObjectHeaders.copyAttributes(request, stored);
+                    : ObjectAttributes.newBuilder().addAllHeaders(stored.getHeadersList());
             ObjectWriter writer = ObjectWriter.createCopyWriter(
                     exchange.client(),
                     exchange.connection(),

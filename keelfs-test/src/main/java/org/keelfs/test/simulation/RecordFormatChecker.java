@@ -25,7 +25,6 @@ final class RecordFormatChecker {
                 || record.getRoster().getCopyTargets().getOrderedList().stream()
                         .anyMatch(target -> target.getHolderDigest() != 0)
                 || edit.getCommitObject().getInheritsAccess()
-                || edit.getCommitObject().getRemovedPermission() != 0
                 || edit.getFinishRecovery().getLossAccepted()
                 || edit.getCommitObject().hasInvocation()
                 || edit.hasInvocation()

@@ -402,13 +402,14 @@ class S3GatewayIT {
     }
 
     @Test
-    void makesAnObjectPrivateOnRequestButNotItsCopy() throws IOException {
+    void takesThePrivateAclForTheDefault() throws IOException {
         s3.putObject(put -> put.bucket(BUCKET).key("acl/private").acl(ObjectCannedACL.PRIVATE), RequestBody.empty());
-        copyObject(BUCKET, "acl/private", BUCKET, "acl/copy");
 
-        assertThat(fileSystem.listStatus(new Path("/data/acl")))
-                .extracting(status -> status.getPermission().toOctal())
-                .containsExactly((short) 644, (short) 600);
+        assertThat(fileSystem
+                        .getFileStatus(new Path("/data/acl/private"))
+                        .getPermission()
+                        .toOctal())
+                .isEqualTo((short) 644);
     }
 
     @Test

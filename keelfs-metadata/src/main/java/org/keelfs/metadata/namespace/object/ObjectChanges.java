@@ -46,16 +46,11 @@ import org.keelfs.metadata.namespace.write.StagedFiles;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
 import org.keelfs.metadata.s3.proto.ObjectCondition;
-import org.keelfs.metadata.s3.proto.ObjectHeader;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.UploadTarget;
 
 /** Starts, commits and aborts uploads, and deletes objects, with the permissions and quotas of the same change through HDFS. */
 public final class ObjectChanges {
-    /** With this header, only the owner has access to a new object. */
-    public static final ObjectHeader PRIVATE_ACL =
-            ObjectHeader.newBuilder().setName("x-amz-acl").setValue("private").build();
-
     private static final int MAX_KEY_BYTES = 1024;
 
     /** The longest name, and a hidden attribute without the caller's part. They share one table. */
@@ -186,7 +181,9 @@ public final class ObjectChanges {
         ObjectName name = request.getName();
         ResolvedPath path = resolveKey(user, name, request.getAttributes());
         invocations.fenceEarlierAttempts(user, name, request.getInvocation());
-        boolean hasCommitted = request.getSourceFileIdsCount() == 1 && invocations.hasCommitted(user, request);
+        boolean hasCommitted = request.getSourceFileIdsCount() == 1
+                && name.getUploadId().isEmpty()
+                && (invocations.hasCommitted(user, request) || isStoredRequest(request, path.getInode()));
         if (!hasCommitted) {
             checkCondition(request, path.getInode());
             checkCopiedVersion(request, path.getInode());
@@ -250,10 +247,7 @@ public final class ObjectChanges {
             }
             checkETag(delete.request().getCondition(), inode, name);
             paths.checkClosed(inode, name);
-            if (inodes.isDirectory(inode) && isBucketDirectory(inode)) {
-                throw new ClientException(
-                        ErrorKind.ACCESS_DENIED, "The key " + name.getKey() + " is the directory of another bucket");
-            }
+            checkNotInInnerBucket(name);
             if (inodes.isDirectory(inode) && inodes.getChildCount(inode) > 0) {
                 permissions.checkAccess(user, inode, WRITE);
                 if (inodes.isSnapshotRoot(inode)) {
@@ -320,19 +314,23 @@ public final class ObjectChanges {
         return path;
     }
 
-    /** A repeat of the request that stored the object passes, so that it gets its first answer through any gateway. */
+    /** Returns whether {@code request} repeats the conditional one that has stored {@code inode}, through any gateway. */
+    private boolean isStoredRequest(CommitObjectRequest request, int inode) {
+        ObjectAttributes requested = request.getAttributes();
+        if (!request.hasCondition() || requested.getRequestId().isEmpty() || !paths.isObject(inode)) {
+            return false;
+        }
+        ObjectAttributes stored = objects.getAttributes(inode);
+        return stored.getRequestId().equals(requested.getRequestId())
+                && (request.getSourceFileIdsCount() == 0 || stored.getEtag().equals(requested.getEtag()));
+    }
+
+    /** A repeat passes, so that it gets its first answer. */
     private void checkCondition(CommitObjectRequest request, int existingInode) throws ClientException {
-        if (!request.hasCondition()) {
+        if (!request.hasCondition() || isStoredRequest(request, existingInode)) {
             return;
         }
         int inode = paths.isObject(existingInode) ? existingInode : 0;
-        ObjectAttributes stored = inode == 0 ? ObjectAttributes.getDefaultInstance() : objects.getAttributes(inode);
-        ObjectAttributes requested = request.getAttributes();
-        if (!stored.getRequestId().isEmpty()
-                && stored.getRequestId().equals(requested.getRequestId())
-                && (request.getSourceFileIdsCount() == 0 || stored.getEtag().equals(requested.getEtag()))) {
-            return;
-        }
         if (inode != 0 && request.getCondition().getIfAbsent()) {
             throw new ClientException(
                     ErrorKind.PRECONDITION_FAILED,
@@ -379,8 +377,7 @@ public final class ObjectChanges {
         CommitObjectEdit.Builder edit = CommitObjectEdit.newBuilder().setAttributes(request.getAttributes());
         int sourceDirectory = paths.findStagingDirectory(user, name.getDirectory());
         ResolvedPath path = keyPath;
-        boolean isPrivate = request.getAttributes().getHeadersList().contains(PRIVATE_ACL);
-        int mode = isPrivate ? 0600 : 0666;
+        int mode = 0666;
         if (name.getPartNumber() != 0) {
             Limits.checkRange(
                     ErrorKind.INVALID_ARGUMENT,
@@ -406,12 +403,6 @@ public final class ObjectChanges {
                         sources.intStream().mapToLong(inodes::getBlockCount).sum(),
                         inodes.getBlockSize(sources.getInt(0)))) {
             edit.setCompactionDelayMillis(compactionDelayMillis);
-        }
-        if (isPrivate
-                && path.getInode() != 0
-                && permissions.isOwner(user, path.getInode())
-                && edits.isAtLeast(FeatureVersion.S3_INHERITED_ACCESS)) {
-            edit.setRemovedPermission(0077);
         }
         return edit.mergeFrom(planPath(user, path, OptionalInt.of(mode)).build())
                 .setReplacedInode(path.getInode())
@@ -494,7 +485,6 @@ public final class ObjectChanges {
                 parent != bucket
                         && inodes.getChildCount(parent) == 1
                         && state.getImplicitDirectories().isImplicit(parent)
-                        && !isBucketDirectory(parent)
                         && isRemovable(user, parent);
                 parent = inodes.getParent(parent)) {
             outermost = parent;
@@ -502,8 +492,17 @@ public final class ObjectChanges {
         return outermost;
     }
 
-    private boolean isBucketDirectory(int directory) {
-        return state.getS3Registry().isBucketDirectory(state.getTree().getPath(directory));
+    /** A client that finds the same object under two names completes a move between them with only the delete. */
+    private void checkNotInInnerBucket(ObjectName name) throws ClientException {
+        String key = name.getKey();
+        for (int end = key.indexOf('/'); end >= 0; end = key.indexOf('/', end + 1)) {
+            String directory = ObjectPaths.joinPath(name.getDirectory(), key.substring(0, end));
+            if (state.getS3Registry().isBucketDirectory(directory)) {
+                throw new ClientException(
+                        ErrorKind.ACCESS_DENIED,
+                        "The key " + key + " belongs to the bucket at " + directory + ", and only that can delete it");
+            }
+        }
     }
 
     private boolean isRemovable(User user, int inode) {

@@ -138,7 +138,10 @@ public final class UploadExpirer {
         Bucket bucket = state.getS3Registry().findNextBucket(lastBucketName);
         boolean followsLastBucket =
                 bucket == null && !lastBucketName.isEmpty() && !lastBucketName.equals(COMPACTION_BUCKET.getName());
-        return followsLastBucket ? COMPACTION_BUCKET : bucket;
+        // A second visit in one pass would age the entries twice.
+        return followsLastBucket && !state.getS3Registry().isBucketDirectory(Compactions.STAGING_PARENT)
+                ? COMPACTION_BUCKET
+                : bucket;
     }
 
     private void visitNextEntry(Bucket bucket) {
