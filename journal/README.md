@@ -5,7 +5,7 @@ Each entry describes the code at the time of its commit. The [manual](../README.
 
 ## Design decisions
 
-Each gives the problem, the options with their numbers, and the choice. Those from 1500 on are of release 0.4.0.
+Each gives the problem, the options with their numbers, and the choice. Those from 1500 on are of release 0.4.0, and those from 2600 on of 0.5.0.
 
 - [0001](0001-one-runtime-interface.md) One runtime interface for production and simulation
 - [0002](0002-flat-tables-and-undo-log-snapshots.md) Flat tables, undo-log snapshots and content-addressed chunks
@@ -189,6 +189,12 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [2662](2662-heartbeats-behind-thousands-of-streams.md) Heartbeats behind thousands of streams
 - [2681](2681-ending-a-watch.md) Who may start a watch, and how it ends
 - [2684](2684-two-calls-for-a-small-upload.md) A small S3 upload takes two calls instead of five
+- [3000](3000-holder-digests.md) A digest of each block's holders replaces the replica bound
+- [3001](3001-the-check-of-repair.md) The simulator's check of repair
+- [3050](3050-run-only-at-feature-version-4.md) Run only at feature version 4 or later
+- [3101](3101-how-to-recognize-a-superseded-directory.md) How to recognize a superseded directory
+- [3223](3223-one-identity-for-contents.md) One identity for a file's contents
+- [3350](3350-work-is-charged-by-rows.md) Work is charged by row accesses
 
 ## Measurements and reviews
 

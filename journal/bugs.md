@@ -472,3 +472,71 @@ reproduction script. Those are not in this repository. [Design decisions](README
 - [2750](2750-an-unconfirmed-holder-counted-twice.md) An unconfirmed holder was counted twice
 - [2751](2751-new-replicas-before-the-verdict.md) A new replica is served before its volume's verdict
 - [2760](2760-logging-raced-with-the-start.md) Logging raced with the start
+- [3002](3002-returning-volume-unlists-a-current-replica.md) A returning volume unlisted current replicas
+- [3003](3003-copies-from-an-absent-volume.md) Copies from an absent volume starved their node's other repairs
+- [3004](3004-append-before-a-late-report.md) An append right after a close replaced an intact replica
+- [3005](3005-upgrade-crash-on-replica-bounds.md) No server replayed the previous release's replica bounds
+- [3006](3006-appends-outlast-a-slow-copy.md) Appends kept a block with a slow copy from being repaired
+- [3007](3007-probes-name-their-address.md) A restarted server suspected a moved node
+- [3051](3051-changes-within-a-released-version.md) Changes within a released feature version
+- [3052](3052-a-restore-trusted-a-prefix-copy.md) A restore closed an open file at the length of a prefix copy
+- [3053](3053-a-late-node-after-a-finished-restore.md) A late node emptied the trash long after a restore
+- [3054](3054-a-restore-ignored-verified-prefixes.md) A restore gave up intact bytes before later damage
+- [3055](3055-a-restore-closed-a-block-on-one-replica.md) A restore closed an open block on one replica
+- [3056](3056-the-balancer-after-a-restore.md) The balancer moved nothing after a restore
+- [3057](3057-an-old-journal-node-after-finalization.md) A journal node of the previous release voted after finalization
+- [3100](3100-superseded-directory-voted.md) A superseded directory voted, and an acknowledged file was lost
+- [3102](3102-growth-from-two-voters.md) Two voters could elect a server after a third had begun to vote
+- [3103](3103-verdicts-counted-hung-and-scanning-nodes.md) Verdicts counted a hung or scanning storage node
+- [3104](3104-removal-counted-a-hung-journal-disk.md) `journal remove` counted a journal node whose disk hung
+- [3105](3105-fsck-misjudged-open-and-snapshot-blocks.md) `fsck` called a new block lost, and a snapshot's lost block healthy
+- [3106](3106-declare-lost-gave-up-unlisted-blocks.md) `declare-lost --blocks` gave up a block that it had not listed
+- [3107](3107-current-files-and-outdated-memberships.md) A cluster with current files did not start
+- [3108](3108-an-uncopyable-checkpoint-blocked-repair.md) A checkpoint that could not be copied kept a node from repairing its own
+- [3150](3150-s3-moves-that-lost-data.md) Bugs: S3 moves and conditions that lost data
+- [3151](3151-directories-that-s3-creates.md) Bugs: S3 requests that widened access
+- [3152](3152-unsigned-header-replaced-a-signed-hash.md) Bug: an unsigned header turned off a presigned URL's payload hash
+- [3153](3153-the-staging-area.md) Bugs: the staging area of S3 uploads was an ordinary directory
+- [3154](3154-deleters-and-the-wall-clock.md) Bugs: a wrong wall clock deleted data
+- [3155](3155-gateways-that-hung-or-stayed-silent.md) Bugs: gateways that hung or stayed silent
+- [3156](3156-edge-cases-of-the-gateways.md) Bugs: edge cases of S3 and WebHDFS
+- [3157](3157-changes-that-outlived-their-clients.md) Bug: a gateway's changes outlived their clients
+- [3158](3158-attempts-of-an-sdk-request.md) Bugs: the attempts of one SDK request were unrelated
+- [3220](3220-evicted-statuses.md) A Rust read whose status was evicted was not checked
+- [3221](3221-http-validators.md) An append changed a snapshot's entity tag, and downloads had no time
+- [3222](3222-go-asks-for-an-open-length.md) Go 2.8 asked storage nodes for an open file's length
+- [3224](3224-snapshot-replicas-and-quotas.md) Replicas that only snapshots needed counted towards no quota
+- [3225](3225-snapshots-in-the-trash.md) A schedule in the trash stopped its expiry, and the feed showed its ages
+- [3226](3226-snapshot-leads.md) A read showed as a change in a diff, and an abandoned block took a snapshot's bytes
+- [3227](3227-appends-behind-a-short-block.md) Hadoop 3.3 and 3.4 could not append behind a short block
+- [3228](3228-a-slow-read-used-a-later-status.md) A slow Rust read used up a later reader's status
+- [3229](3229-findings-without-a-server-fix.md) Findings that got no fix in the server
+- [3300](3300-a-race-in-the-early-ack-test.md) Bug: three integration tests had races
+- [3301](3301-a-lease-had-no-user.md) Bug: another user could change an open file
+- [3302](3302-errors-named-private-paths.md) Bug: errors named paths in private directories
+- [3303](3303-a-proxys-token-outlasted-its-entry.md) Bug: a proxy user's token outlasted its proxy entry
+- [3304](3304-calls-missing-from-the-audit-log.md) Bug: the audit log lacked proxies, superuser calls and feed reads
+- [3305](3305-a-local-clusters-files-were-readable.md) Bug: every account could read a local cluster's files
+- [3306](3306-the-trash-of-other-file-systems.md) Bug: the generated configuration turned on the trash of other file systems
+- [3307](3307-reload-skipped-nodes.md) Bug: a reload skipped decommissioned and lost nodes
+- [3308](3308-a-reload-accepted-another-hosts-certificate.md) Bug: a node accepted another host's certificate
+- [3309](3309-writers-without-checksums.md) Bug: Spark's streaming and Delta Lake could not write
+- [3310](3310-a-large-trash-exhausted-the-heap.md) Bug: a large trash kept a storage node from starting
+- [3311](3311-a-handlers-exception-halted-the-server.md) Bug: a handler's exception halted the server, and then its successor
+- [3312](3312-swebhdfs-kept-an-expired-token.md) Bug: Hadoop's swebhdfs client never replaced its token
+- [3313](3313-a-login-was-never-renewed.md) Bug: a client with a keytab failed for good after an outage of the KDC
+- [3314](3314-addresses-that-hadoop-cannot-use.md) Bug: a cluster accepted addresses that Hadoop's client cannot use
+- [3315](3315-waiting-calls-blocked-their-connection.md) Bug: 64 waiting calls blocked their client's reads and lease renewals
+- [3316](3316-a-kill-failed-writes.md) Bug: the kill of a hung node failed writes that would have survived
+- [3317](3317-a-dropped-order-connection.md) Bug: a dropped order connection held repairs for two minutes
+- [3318](3318-a-restore-revived-cancelled-tokens.md) Bug: a restore revived cancelled delegation tokens
+- [3351](3351-listing-snapshots-deposed-the-active.md) Bug: listing a year of hourly snapshots deposed the active server
+- [3352](3352-an-undo-rebuilt-all-snapshots.md) Bug: a deposed server took 30 s to undo scheduled snapshots
+- [3353](3353-a-concat-searched-every-rename.md) Bug: a concat in an often renamed directory stalled both servers
+- [3354](3354-one-reclaim-step-freed-a-whole-file.md) Bug: one record freed a million blocks
+- [3355](3355-a-feed-read-scanned-every-watch-id.md) Bug: one read of the change feed deposed the active server
+- [3356](3356-a-long-call-deposed-each-successor.md) Bug: a long call deposed one server after the other
+- [3357](3357-naming-nodes-scanned-the-roster.md) Bug: an action that named 2,900 nodes deposed the active server
+- [3358](3358-high-replication-stalled-the-apply-thread.md) Bug: raising or lowering a replication of 512 stalled the apply thread
+- [3359](3359-the-check-of-leases-had-no-bound.md) Bug: the check of leases visited every recovery in one task
+- [3360](3360-snapshot-replies-counted-against-no-user.md) Bug: replies about snapshots counted against no user
