@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** Only a node's silence, or an order's timeout of 2 minutes, closed that connection.
 
-**Fix.** A connection with outstanding orders that delivers nothing during two heartbeats gets a ping, and is closed three heartbeats later. The ping is an empty order, which the previous release refuses
+**Fix.** A connection with outstanding orders that delivers nothing during two heartbeats gets a ping, and is closed three heartbeats later. The ping is an empty length query, which the previous release refuses
 at once too. Counting heartbeats keeps a paused node or server from closing it. `TCP_USER_TIMEOUT` would have been shorter, but the simulator cannot test it, and it misses a connection on which the server has nothing more to send.
 
 **Cost.** One empty message every 2 s during a long copy.

@@ -19,6 +19,7 @@ import org.keelfs.core.order.proto.CopyOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.QueryLengthOrder;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -57,8 +58,10 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     /** A connection with outstanding orders is closed if it delivers nothing in this many checks, while the node's heartbeats arrive. */
     private static final int MAX_SILENT_CHECK_COUNT = 4;
 
-    /** An order for no node, which every node refuses at once with sequence number 0. No other order has that number. */
-    private static final Order PING = Order.getDefaultInstance();
+    /** A query for no node, which every node refuses at once, without a log line. No other order has its sequence number, 0. */
+    private static final Order PING = Order.newBuilder()
+            .setQueryLength(QueryLengthOrder.getDefaultInstance())
+            .build();
 
     /** {@code sessionId} is that of the node's latest heartbeat before the order was sent. */
     private record OutstandingOrder(Order order, long deadlineNanos, long sessionId, Consumer<OrderResult> callback) {}
