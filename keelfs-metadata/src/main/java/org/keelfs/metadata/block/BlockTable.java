@@ -213,6 +213,11 @@ public final class BlockTable implements DurableState {
         return holders.getBound(BlockId.getSlot(blockId));
     }
 
+    /** Returns whether a seal makes the holder digest unknown, because an append of feature version 5 has kept the block's stamp. */
+    public boolean hasShorterReplicasFlag(long blockId) {
+        return rows.hasShorterReplicasFlag(BlockId.getSlot(blockId));
+    }
+
     /** Returns the committed stamp. */
     public long getStamp(long blockId) {
         return rows.getStamp(BlockId.getSlot(blockId));
@@ -441,7 +446,7 @@ public final class BlockTable implements DurableState {
     }
 
     public void setHolderDigest(long blockId, int digest) {
-        holders.setDigest(requireSlot(blockId), digest);
+        rows.setHolderDigest(requireSlot(blockId), digest);
     }
 
     public void setReplicaBound(long blockId, int bound) {

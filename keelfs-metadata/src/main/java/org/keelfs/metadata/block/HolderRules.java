@@ -31,6 +31,10 @@ final class HolderRules {
     /** Called before an open block gets {@code stamp} and {@code length}. Only its pipeline's members have a new version. */
     void recordVersion(int slot, long stamp, long length, int[] members) {
         if (stamp != rows.getStamp(slot) || length != rows.getLength(slot)) {
+            if (hasDigests() && rows.getHolderDigest(slot) == HolderDigest.UNKNOWN) {
+                // An append of feature version 4 may have opened the block. A new stamp clears the flag again.
+                rows.setShorterReplicasFlag(slot);
+            }
             recordMembers(slot, members);
         }
     }
@@ -66,14 +70,6 @@ final class HolderRules {
 
     void recordUnknownHolders(int slot) {
         rows.setHolderDigest(slot, HolderDigest.UNKNOWN);
-    }
-
-    /** Nothing is known about the appends to a block that had no digest. */
-    void setDigest(int slot, int digest) {
-        if (rows.getHolderDigest(slot) == HolderDigest.UNKNOWN && digest != HolderDigest.UNKNOWN) {
-            rows.setShorterReplicasFlag(slot);
-        }
-        rows.setHolderDigest(slot, digest);
     }
 
     /** A restore can have discarded the record of a copy, so only the current incarnation's bounds hold. */

@@ -185,7 +185,7 @@ final class BlockAssessment {
         holderNodes.clear();
         holderNodes.addAllAbsent(countedNodes);
         holderNodes.addAllAbsent(leavingNodes);
-        return HolderDigest.computeDigest(holderNodes) == cluster.blocks().getHolderDigest(blockId);
+        return HolderDigest.computeDigest(holderNodes) == cluster.blocks().getHolderDigest(blockId) && !hasUnflaggedShorterReplica();
     }
 
     /** Returns whether the previous release can have dropped a returning replica from the block's bound. Only for feature version 4. */
@@ -203,7 +203,10 @@ final class BlockAssessment {
      */
     int computeDigest(NodeCounts counts, IntList expectedNodes, IntList denyingNodes, IntList addedNodes) {
         hasKeptUndecodedDigest = false;
-        collectReportedHolders();
+ if (hasUnflaggedShorterReplica()) {
+ return HolderDigest.UNKNOWN;
+ }
+ collectReportedHolders();
         holderNodes.addAllAbsent(expectedNodes);
         PossibleHolders possibleHolders = counts.possibleHolders();
         if (!possibleHolders.isEmpty()) {
@@ -332,6 +335,16 @@ final class BlockAssessment {
         return findOutdatedReplicas().stream()
                 .anyMatch(
                         classified -> uncountedVolumes.get(classified.replica().volumeIndex()));
+    }
+
+    /** An append of feature version 4 can have left such a replica. A seal would make it current, and keep the digest. */
+    private boolean hasUnflaggedShorterReplica() {
+        List<ClassifiedReplica> replicas = findOutdatedReplicas();
+        return !replicas.isEmpty()
+                && !cluster.blocks().hasShorterReplicasFlag(blockId)
+                && replicas.stream()
+                        .map(ClassifiedReplica::replica)
+                        .anyMatch(replica -> replica.isFinalized() && replica.stamp() == cluster.blocks().getStamp(blockId));
     }
 
     /** Sets {@code holderNodes}. A corrupt replica can be reinstated, and a seal can make an open one current. */

@@ -264,6 +264,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
     }
 
+    boolean hasUnreportedShorterReplica(long blockId) {
+        return shorterReplicas.getNodes(blockId).length > 0;
+    }
+
     /** Records that the node has said that it has no current replica. */
     void removeAwaitedNode(long blockId, int nodeIndex) {
         awaitedNodes.removeIf(blockId, other -> other == nodeIndex);

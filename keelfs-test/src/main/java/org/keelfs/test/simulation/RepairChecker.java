@@ -129,7 +129,8 @@ final class RepairChecker {
                     blockId);
             return;
         }
-        Sets.difference(namedNodes, lastNamedNodesByBlockId.getOrDefault(blockId, namedNodes))
+        blockIdsWithoutDigest.remove(blockId);
+ Sets.difference(namedNodes, lastNamedNodesByBlockId.getOrDefault(blockId, namedNodes))
                 .forEach(node -> {
                     injectedKeys.remove(new Key(node, blockId));
                     unlistedKeys.remove(new Key(node, blockId));

@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.sim.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -38,6 +40,44 @@ class UnfinalizedRepairTest {
 
         cluster.assertOrderCounts(2, 0);
         cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void waitsForNoUnrelatedNodeAfterABlockFromBeforeTheUpgradeIsTruncated() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        cluster.runSeconds(2);
+        restartServersWithoutNode(8);
+        cluster.call(new ClientRequest.Truncate("/file", 1000, "other"));
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        assertThat(cluster.findHolders(blockId)).hasSize(3);
+    }
+
+    /** Node 2 has a replica as an append of version 4 without a new stamp leaves it. The truncate makes that current. */
+    @Test
+    void copiesNothingForAShorterReplicaFromBeforeTheUpgrade() throws IOException {
+                ScriptedCluster.OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        SimulatedNode shortMember = cluster.getStorageNode(2);
+        try (ReplicaWriter writer = cluster.writeReplica(shortMember, file.block(), 1000)) {
+            writer.finalizeReplica();
+        }
+        cluster.finishFile(file, cluster.nodes.storageMachines.subList(0, 2), BLOCK_LENGTH);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        cluster.runSeconds(5);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, shortMember);
+        shortMember.crash();
+        cluster.restartServers();
+        cluster.runSeconds(5);
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+
+        cluster.call(new ClientRequest.Truncate("/file", 1000, "other"));
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(0, 0);
     }
 
     @Test
