@@ -11,7 +11,7 @@ beside an unreported replica. A block that had once lacked a replica could be co
 
 | Direction | Check |
 | --- | --- |
-| No needless copy | In the task that decides on a copy, the disks lack a replica or a rack. The run fails only if that order is delivered, because a deposed server may decide on old state. |
+| No needless copy | In the task that decides on a copy, the disks and the running copies lack a replica or a rack. An independent tester (a model) showed that the first version missed a repeated copy. The run fails only if that order is delivered, because a deposed server may decide on old state. |
 | No wait for an unrelated node | A committed digest names only nodes that a record has given the block, or whose disk has had it. Only an appended block, or one of version 4, may be without a digest. In the end each names exactly the holders. |
 | No copy after a later restart | After every record and change of a disk, the digest names every holder. It is looked up among all sets of nodes, without the server's decoder. |
 

@@ -31,7 +31,7 @@ final class HolderRules {
     /** Called before an open block gets {@code stamp} and {@code length}. Only its pipeline's members have a new version. */
     void recordVersion(int slot, long stamp, long length, int[] members) {
         if (stamp != rows.getStamp(slot) || length != rows.getLength(slot)) {
-            if (hasDigests() && rows.getHolderDigest(slot) == HolderDigest.UNKNOWN) {
+            if (hasDigests() && rows.getLength(slot) > 0 && rows.getHolderDigest(slot) == HolderDigest.UNKNOWN) {
                 // An append of feature version 4 may have opened the block. A new stamp clears the flag again.
                 rows.setShorterReplicasFlag(slot);
             }

@@ -185,7 +185,8 @@ final class BlockAssessment {
         holderNodes.clear();
         holderNodes.addAllAbsent(countedNodes);
         holderNodes.addAllAbsent(leavingNodes);
-        return HolderDigest.computeDigest(holderNodes) == cluster.blocks().getHolderDigest(blockId) && !hasUnflaggedShorterReplica();
+        return HolderDigest.computeDigest(holderNodes) == cluster.blocks().getHolderDigest(blockId)
+                && !hasUnflaggedShorterReplica();
     }
 
     /** Returns whether the previous release can have dropped a returning replica from the block's bound. Only for feature version 4. */
@@ -203,10 +204,10 @@ final class BlockAssessment {
      */
     int computeDigest(NodeCounts counts, IntList expectedNodes, IntList denyingNodes, IntList addedNodes) {
         hasKeptUndecodedDigest = false;
- if (hasUnflaggedShorterReplica()) {
- return HolderDigest.UNKNOWN;
- }
- collectReportedHolders();
+        if (hasUnflaggedShorterReplica()) {
+            return HolderDigest.UNKNOWN;
+        }
+        collectReportedHolders();
         holderNodes.addAllAbsent(expectedNodes);
         PossibleHolders possibleHolders = counts.possibleHolders();
         if (!possibleHolders.isEmpty()) {
@@ -344,7 +345,8 @@ final class BlockAssessment {
                 && !cluster.blocks().hasShorterReplicasFlag(blockId)
                 && replicas.stream()
                         .map(ClassifiedReplica::replica)
-                        .anyMatch(replica -> replica.isFinalized() && replica.stamp() == cluster.blocks().getStamp(blockId));
+                        .anyMatch(replica -> replica.isFinalized()
+                                && replica.stamp() == cluster.blocks().getStamp(blockId));
     }
 
     /** Sets {@code holderNodes}. A corrupt replica can be reinstated, and a seal can make an open one current. */

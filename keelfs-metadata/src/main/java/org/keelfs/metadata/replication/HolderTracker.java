@@ -62,8 +62,10 @@ final class HolderTracker {
         // In this order, a report that arrives in between cannot hide a replica.
         IntList expectedNodes = new IntArrayList(evidence.getAwaitedNodes(blockId));
         expectedNodes.addAll(targetNodes);
-        boolean hasUnflaggedReplica = evidence.hasUnreportedShorterReplica(blockId) && !cluster.blocks().hasShorterReplicasFlag(blockId);
- return !hasUnflaggedReplica && assessment.assessBlock(blockId) ? assessment.computeDigest(
+        boolean hasUnflaggedReplica = evidence.hasUnreportedShorterReplica(blockId)
+                && !cluster.blocks().hasShorterReplicasFlag(blockId);
+        return !hasUnflaggedReplica && assessment.assessBlock(blockId)
+                ? assessment.computeDigest(
                         counts, expectedNodes, denyingNodesByBlockId.getOrDefault(blockId, IntList.of()), addedNodes)
                 : HolderDigest.UNKNOWN;
     }

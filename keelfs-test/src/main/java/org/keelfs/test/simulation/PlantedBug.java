@@ -208,6 +208,11 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "servingNanos / 1_000_000",
                     "clock.wallTimeMillis() - startWallMillis"),
             new PlantedBug(
+                    "Repair ignores its running copies",
+                    "metadata.replication.RepairQueue",
+                    "attempt == Attempt.STARTED && unorderedCount > 1",
+                    "attempt == Attempt.STARTED && (expectedNodes.addAll(copies.getTargetNodes(blockId)) && startCopy(expectedNodes, counts, RackChoice.BEST) == null || unorderedCount > 1)"),
+            new PlantedBug(
                     "Repair ignores the roster",
                     "metadata.replication.BlockAssessment",
                     "if (possibleHolders.isEmpty()) {",

@@ -2,6 +2,8 @@ package org.keelfs.test.simulation;
 
 import static org.keelfs.test.simulation.Violations.check;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.server.ActiveServices;
 import org.keelfs.metadata.server.MetadataState;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.Replica;
@@ -40,6 +43,12 @@ final class RepairChecker {
 
     private record Decision(SimulatedNode server, Key target) {}
 
+    /** A copy that has neither failed nor stored its replica. A later writer of the block can have ended it without a record. */
+    private record RunningCopy(ActiveServices epoch, SimulatedNode node, int writerCount) {}
+
+    /** What a block had when the server decided on a copy. */
+    private record Supply(List<SimulatedNode> holders, List<RunningCopy> runningCopies, int replication) {}
+
     private final SimulatedCluster cluster;
     private final ReferenceState reference;
     private final DiskChecker disks;
@@ -51,9 +60,12 @@ final class RepairChecker {
     private final Set<Key> unlistedKeys = new HashSet<>();
     private final Map<Long, Set<SimulatedNode>> lastNamedNodesByBlockId = new HashMap<>();
     private final Set<Long> blockIdsWithoutDigest = new HashSet<>();
+    private final Set<Long> blockIdsOpenAtUpgrade = new HashSet<>();
 
     /** A deposed server can decide on outdated state, so a decision fails the run only once its order is delivered. */
-    private final Map<Decision, List<SimulatedNode>> holdersByNeedlessCopy = new HashMap<>();
+    private final Map<Decision, Supply> suppliesByDecision = new HashMap<>();
+
+    private final ListMultimap<Long, RunningCopy> runningCopiesByBlockId = ArrayListMultimap.create();
 
     private final Map<Integer, Set<SimulatedNode>> nodeSetsByDigest = new HashMap<>();
     private int enumeratedNodeCount = -1;
@@ -74,35 +86,59 @@ final class RepairChecker {
     }
 
     /** Runs in the task in which the active {@code server} decides on {@code targets}. */
-    void observeDecision(SimulatedNode server, MetadataState state, CopyTargets targets) {
+    void observeDecision(SimulatedNode server, ActiveServices epoch, MetadataState state, CopyTargets targets) {
+        for (CopyTargets.Target target : targets.getFailedList()) {
+            SimulatedNode failedNode = getMachine(state.roster().getNode(target.getNodeIndex()));
+            runningCopiesByBlockId.get(target.getBlockId()).removeIf(copy -> copy.node() == failedNode);
+        }
         for (CopyTargets.Target target : targets.getOrderedList()) {
             long blockId = target.getBlockId();
-            Decision decision =
-                    new Decision(server, new Key(getMachine(state.roster().getNode(target.getNodeIndex())), blockId));
+            SimulatedNode targetNode = getMachine(state.roster().getNode(target.getNodeIndex()));
             List<SimulatedNode> holders = cluster.storageMachines.stream()
                     .filter(node -> isCounted(state, node, blockId))
                     .toList();
-            int replication = state.blocks().getReplication(blockId);
-            long rackCount = holders.stream().map(cluster::getRack).distinct().count();
-            if (holders.size() >= replication && rackCount >= Math.min(replication, SimulatedCluster.RACK_COUNT)) {
-                holdersByNeedlessCopy.put(decision, holders);
-            } else {
-                holdersByNeedlessCopy.remove(decision);
-            }
+            List<RunningCopy> runningCopies = runningCopiesByBlockId.get(blockId).stream()
+                    .filter(copy -> copy.epoch().equals(epoch)
+                            && !holders.contains(copy.node())
+                            && isInService(state.roster(), copy.node()))
+                    .toList();
+            suppliesByDecision.put(
+                    new Decision(server, new Key(targetNode, blockId)),
+                    new Supply(holders, runningCopies, state.blocks().getReplication(blockId)));
+            runningCopiesByBlockId.put(
+                    blockId,
+                    new RunningCopy(
+                            epoch,
+                            targetNode,
+                            reference.getFacts(blockId).contentVersions.size()));
         }
     }
 
     void observeOrder(SimulatedNode server, SimulatedNode node, Order order) {
         long blockId = order.getCopy().getReplica().getBlockId();
-        List<SimulatedNode> holders = holdersByNeedlessCopy.remove(new Decision(server, new Key(node, blockId)));
+        Supply supply = suppliesByDecision.remove(new Decision(server, new Key(node, blockId)));
         boolean isBalancerMove = !order.getCopy().getTargetVolumeId().isEmpty();
+        if (supply == null || isBalancerMove) {
+            return;
+        }
+        List<SimulatedNode> targets = supply.runningCopies().stream()
+                .filter(copy -> copy.writerCount()
+                        == reference.getFacts(blockId).contentVersions.size())
+                .map(RunningCopy::node)
+                .distinct()
+                .toList();
+        long rackCount =
+                supply.holders().stream().map(cluster::getRack).distinct().count();
         check(
-                holders == null || isBalancerMove,
-                "P3: %s ordered a copy of block %d to %s, although it had its target on %s",
+                supply.holders().size() + targets.size() < supply.replication()
+                        || (targets.isEmpty()
+                                && rackCount < Math.min(supply.replication(), SimulatedCluster.RACK_COUNT)),
+                "P3: %s ordered a copy of block %d to %s, although it had its target on %s and running copies to %s",
                 server,
                 blockId,
                 node,
-                String.valueOf(holders));
+                supply.holders(),
+                targets);
     }
 
     /** Runs after each committed record, and each change of a disk. */
@@ -114,6 +150,14 @@ final class RepairChecker {
             }
         }
         cluster.storageMachines.forEach(node -> noteUnlistedFile(node, blockId));
+        runningCopiesByBlockId
+                .get(blockId)
+                .removeIf(copy -> reference.state.blocks().isOpen(blockId)
+                        || disks.findCurrentHolders(facts).contains(copy.node())
+                        || !isInService(reference.state.roster(), copy.node()));
+        if (hasDigests() && reference.state.blocks().isOpen(blockId) && blockIdsWithoutDigest.contains(blockId)) {
+            blockIdsOpenAtUpgrade.add(blockId);
+        }
         if (!hasDigests()) {
             blockIdsWithoutDigest.add(blockId);
         }
@@ -122,15 +166,17 @@ final class RepairChecker {
         }
         Set<SimulatedNode> namedNodes = findNamedNodes(blockId);
         if (namedNodes == null) {
-            // Only a seal of an appended block makes replicas current of which no record tells.
+            // Only a seal of a block that may have been appended to makes replicas current of which no record tells.
             check(
-                    blockIdsWithoutDigest.contains(blockId) || facts.contentVersions.size() > 1,
+                    blockIdsWithoutDigest.contains(blockId)
+                            || blockIdsOpenAtUpgrade.contains(blockId)
+                            || facts.contentVersions.size() > 1,
                     "P5: block %d has no holder digest, so it waits for any node",
                     blockId);
             return;
         }
         blockIdsWithoutDigest.remove(blockId);
- Sets.difference(namedNodes, lastNamedNodesByBlockId.getOrDefault(blockId, namedNodes))
+        Sets.difference(namedNodes, lastNamedNodesByBlockId.getOrDefault(blockId, namedNodes))
                 .forEach(node -> {
                     injectedKeys.remove(new Key(node, blockId));
                     unlistedKeys.remove(new Key(node, blockId));
@@ -165,6 +211,15 @@ final class RepairChecker {
             }
         }
         return deviations;
+    }
+
+    /** Returns whether a replica would count on any volume of the node. */
+    private static boolean isInService(Roster roster, SimulatedNode node) {
+        RosterNode rosterNode = roster.findNode(node.getName());
+        return rosterNode != null
+                && rosterNode.serviceState() != ServiceState.DRAINING
+                && rosterNode.serviceState() != ServiceState.DECOMMISSIONED
+                && !roster.hasVolume(rosterNode, volume -> volume.isLost() || volume.failed());
     }
 
     private boolean isHidden(SimulatedNode node, long blockId) {

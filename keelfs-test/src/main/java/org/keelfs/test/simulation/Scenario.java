@@ -31,6 +31,7 @@ import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.server.ActiveServices;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.MetadataState;
 import org.keelfs.metadata.server.ServerInstance;
@@ -362,8 +363,9 @@ public final class Scenario implements SeededScenario {
 
                     @Override
                     public void onCopyTargetsChanged(CopyTargets targets) {
-                        if (instance.isActive()) {
-                            disks.getRepairChecker().observeDecision(machine, state, targets);
+                        ActiveServices epoch = instance.getActiveServices();
+                        if (epoch != null) {
+                            disks.getRepairChecker().observeDecision(machine, epoch, state, targets);
                         }
                     }
                 });

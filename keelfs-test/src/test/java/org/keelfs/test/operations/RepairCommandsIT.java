@@ -143,8 +143,8 @@ class RepairCommandsIT {
         cluster.replaceDisk(holders.getFirst());
         cluster.restart(holders.getFirst());
         await().atMost(TIMEOUT)
-                .until(() -> explainBlock(pair).contains("at most 1 replicas")
-                        && explainBlock(everywhere).contains("at most 3 replicas"));
+                .until(() -> explainBlock(pair).contains("1 of 2 replicas count")
+                        && explainBlock(everywhere).contains("3 of 4 replicas count"));
 
         cluster.restart("metadata-0");
         await().atMost(TIMEOUT)
@@ -156,7 +156,8 @@ class RepairCommandsIT {
 
         await().atMost(TIMEOUT)
                 .until(() -> explainBlock(pair).contains("2 of 2 replicas count")
-                        && explainBlock(everywhere).contains("3 of 4 replicas count. Waiting for " + absentNode));
+                        && explainBlock(everywhere)
+                                .contains("3 of 4 replicas count. Waiting for the report of " + absentNode));
         assertThat(cluster.getAdminClient().getActiveStatus().getCopyOrderCount())
                 .isEqualTo(2);
         assertContents("/data/pair");

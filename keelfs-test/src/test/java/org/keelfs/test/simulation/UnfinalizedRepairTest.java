@@ -1,7 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.storage.replica.ReplicaWriter;
-import org.keelfs.sim.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -15,6 +13,8 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
 
 /** At feature version 4 no block has a holder digest, and the replica bounds must stay true for the previous release. */
 class UnfinalizedRepairTest {
@@ -59,7 +59,7 @@ class UnfinalizedRepairTest {
     /** Node 2 has a replica as an append of version 4 without a new stamp leaves it. The truncate makes that current. */
     @Test
     void copiesNothingForAShorterReplicaFromBeforeTheUpgrade() throws IOException {
-                ScriptedCluster.OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        ScriptedCluster.OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
         SimulatedNode shortMember = cluster.getStorageNode(2);
         try (ReplicaWriter writer = cluster.writeReplica(shortMember, file.block(), 1000)) {
             writer.finalizeReplica();
