@@ -10,6 +10,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.object.ObjectPaths;
 import org.keelfs.metadata.namespace.object.UploadExpirer;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.s3.S3Registry;
@@ -36,7 +37,6 @@ public record S3Operations(
 
     private static final int MAX_KEYS_PER_RECORD = 500;
     private static final int MAX_BUCKET_COUNT = 1000;
-    private static final int MAX_DIRECTORY_BYTES = 900;
     private static final int MAX_USER_BYTES = 255;
     private static final Pattern KEY_ID = Pattern.compile("[A-Za-z0-9]{16,128}");
     private static final Pattern SECRET = Pattern.compile("[!-~]{32,128}");
@@ -147,8 +147,9 @@ public record S3Operations(
                 .setCreationTime(request.getCreationTime())
                 .build();
         checkArgument(
-                bucket.getDirectoryBytes().size() <= MAX_DIRECTORY_BYTES,
-                "the path of a bucket's directory must have at most " + MAX_DIRECTORY_BYTES + " bytes");
+                bucket.getDirectoryBytes().size() <= ObjectPaths.MAX_BUCKET_DIRECTORY_BYTES,
+                "the path of a bucket's directory must have at most " + ObjectPaths.MAX_BUCKET_DIRECTORY_BYTES
+                        + " bytes");
         S3Registry registry = namespace.getS3Registry();
         Bucket existing = registry.findBucket(name);
         if (existing == null || !existing.getDirectory().equals(bucket.getDirectory())) {

@@ -367,13 +367,19 @@ class ObjectCallsTest extends NamespaceFixture {
     }
 
     @Test
-    void deletesNothingOfAnInnerBucket() {
-        makeDirectory("/data/inner", 0777);
-        addBucket("inner", "/data/inner");
+    void givesTheFilesOfAnInnerBucketNoKeysInTheOuterOne() {
+        List.of("a/inner/b/key", "a/inner2/key").forEach(key -> putObject(key, 1));
+        addBucket("inner", "/data/a/inner");
 
-        assertRefused(ErrorKind.ACCESS_DENIED, createDelete("inner/"));
-        putObject("inner/a/key", 1);
-        assertRefused(ErrorKind.ACCESS_DENIED, createDelete("inner/a/key"));
+        assertThat(listKeys("", "")).containsExactly("a/inner2/key");
+        assertThat(listKeys("a/", "/")).containsExactly("a/inner2/");
+        for (String key : List.of("a/inner/", "a/inner/b/key", "a/inner/absent")) {
+            assertRefused(ErrorKind.ACCESS_DENIED, createListing(key, "", ""));
+            assertRefused(ErrorKind.ACCESS_DENIED, createOpen(key));
+            assertRefused(
+                    ErrorKind.ACCESS_DENIED, new CheckUpload(createCommit(key).build()));
+            assertRefused(ErrorKind.ACCESS_DENIED, createDelete(key));
+        }
     }
 
     @ParameterizedTest

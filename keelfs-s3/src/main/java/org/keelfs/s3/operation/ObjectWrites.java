@@ -139,18 +139,10 @@ final class ObjectWrites {
         String[] names = (path.startsWith("/") ? path.substring(1) : path).split("/", 2);
         S3Error.INVALID_ARGUMENT.require(
                 names.length == 2 && !names[1].isEmpty(), COPY_SOURCE + " must be BUCKET/KEY, got '" + header + "'");
-        ObjectName source = ObjectName.newBuilder()
+        return ObjectName.newBuilder()
                 .setDirectory(exchange.registry().fetchDirectory(names[0]))
                 .setKey(names[1])
                 .build();
-        ObjectName target = exchange.getName();
-        // A client cannot know that the two names are one file, and completes a move by deleting the source.
-        S3Error.INVALID_REQUEST.require(
-                source.equals(target)
-                        || !ObjectPaths.joinPath(source.getDirectory(), source.getKey())
-                                .equals(ObjectPaths.joinPath(target.getDirectory(), target.getKey())),
-                "The source " + path + " is the target's own file, in another bucket");
-        return source;
     }
 
     private static ObjectReader openSource(Exchange exchange, ObjectName name, RequestedRange range)

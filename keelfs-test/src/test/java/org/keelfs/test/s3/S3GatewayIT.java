@@ -366,9 +366,9 @@ class S3GatewayIT {
                         create -> create.bucket("inner").key("key"))
                 .uploadId();
 
-        assertRefused("InvalidRequest", () -> copyObject(BUCKET, "inner/key", "inner", "key"));
+        assertRefused("AccessDenied", () -> copyObject(BUCKET, "inner/key", "inner", "key"));
         assertRefused(
-                "InvalidRequest",
+                "AccessDenied",
                 () -> s3.uploadPartCopy(copy -> copy.sourceBucket(BUCKET)
                         .sourceKey("inner/key")
                         .destinationBucket("inner")

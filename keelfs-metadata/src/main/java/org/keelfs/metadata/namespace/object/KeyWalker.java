@@ -29,7 +29,7 @@ import org.keelfs.metadata.s3.proto.ObjectStatus;
  * compares signed bytes, but the names with a common prefix are adjacent in both orders. So the walker sorts such a range itself
  * if it is small, and otherwise splits it by the next byte.
  *
- * <p>Every directory holds a key or is one, so the work between two keys is bounded by the length of a path.
+ * <p>Every directory holds a key or is one, except those above an inner bucket, so the work between two keys is bounded by the length of a path.
  */
 final class KeyWalker {
     private static final int MAX_SORTED_COUNT = 128;
@@ -65,6 +65,7 @@ final class KeyWalker {
     private final StoredObjects objects;
     private final ObjectPaths paths;
     private final User user;
+    private final String bucketDirectory;
     private final byte[] prefix;
     private final byte[] delimiter;
     private final int maxCount;
@@ -82,6 +83,7 @@ final class KeyWalker {
         objects = support.state().getStoredObjects();
         this.paths = paths;
         this.user = user;
+        bucketDirectory = request.getDirectory();
         this.maxCount = maxCount;
         prefix = request.getPrefixBytes().toByteArray();
         delimiter = request.getDelimiterBytes().toByteArray();
@@ -113,6 +115,10 @@ final class KeyWalker {
             List<Range> subranges = splitRange(range);
             subranges.sort((first, second) -> Arrays.compareUnsigned(second.suffix(), first.suffix()));
             subranges.forEach(pendingRanges::push);
+            return;
+        }
+        if (inodes.isDirectory(range.child())
+                && paths.isInnerBucket(bucketDirectory, new String(key, 0, key.length - 1, UTF_8))) {
             return;
         }
         int commonLength = findCommonPrefixLength(key);

@@ -247,7 +247,6 @@ public final class ObjectChanges {
             }
             checkETag(delete.request().getCondition(), inode, name);
             paths.checkClosed(inode, name);
-            checkNotInInnerBucket(name);
             if (inodes.isDirectory(inode) && inodes.getChildCount(inode) > 0) {
                 permissions.checkAccess(user, inode, WRITE);
                 if (inodes.isSnapshotRoot(inode)) {
@@ -290,6 +289,7 @@ public final class ObjectChanges {
                 Limits.MAX_XATTR_BYTES);
         String text = ObjectPaths.joinPath(name.getDirectory(), key);
         checkKey(name, !text.startsWith(PathResolver.RESERVED_PATH + "/"), "is reserved");
+        paths.checkNotInInnerBucket(name.getDirectory(), key);
         PathResolver.checkPathLength(text);
         ResolvedPath path = resolver.resolveNewPath(user, text);
         if (!inodes.hasXAttrCapacity(
@@ -490,19 +490,6 @@ public final class ObjectChanges {
             outermost = parent;
         }
         return outermost;
-    }
-
-    /** A client that finds the same object under two names completes a move between them with only the delete. */
-    private void checkNotInInnerBucket(ObjectName name) throws ClientException {
-        String key = name.getKey();
-        for (int end = key.indexOf('/'); end >= 0; end = key.indexOf('/', end + 1)) {
-            String directory = ObjectPaths.joinPath(name.getDirectory(), key.substring(0, end));
-            if (state.getS3Registry().isBucketDirectory(directory)) {
-                throw new ClientException(
-                        ErrorKind.ACCESS_DENIED,
-                        "The key " + key + " belongs to the bucket at " + directory + ", and only that can delete it");
-            }
-        }
     }
 
     private boolean isRemovable(User user, int inode) {

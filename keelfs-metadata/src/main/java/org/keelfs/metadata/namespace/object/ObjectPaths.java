@@ -33,6 +33,7 @@ import org.keelfs.metadata.s3.proto.ObjectStatus;
 public final class ObjectPaths {
     public static final String STAGING_NAME = StagingGuard.STAGING_NAME;
     public static final int MAX_PART_NUMBER = 10_000;
+    public static final int MAX_BUCKET_DIRECTORY_BYTES = 900;
 
     private static final Pattern UPLOAD_ID = Pattern.compile("[0-9a-f]{32}");
     private static final Set<String> INVALID_NAMES = Set.of("", ".", "..", STAGING_NAME);
@@ -99,11 +100,31 @@ public final class ObjectPaths {
         throw new ClientException(ErrorKind.BUCKET_NOT_FOUND, directory + " is not the directory of a bucket");
     }
 
+    /** Gives each file one name. A client that found it under two would complete a move between them by deleting it. */
+    void checkNotInInnerBucket(String bucketDirectory, String key) throws ClientException {
+        // No bucket's directory has a longer path.
+        for (int end = key.indexOf('/');
+                end >= 0 && end <= MAX_BUCKET_DIRECTORY_BYTES;
+                end = key.indexOf('/', end + 1)) {
+            if (isInnerBucket(bucketDirectory, key.substring(0, end))) {
+                throw new ClientException(
+                        ErrorKind.ACCESS_DENIED,
+                        "The prefix " + key.substring(0, end + 1)
+                                + " is the directory of another bucket; use that bucket");
+            }
+        }
+    }
+
+    boolean isInnerBucket(String bucketDirectory, String relativePath) {
+        return state.getS3Registry().isBucketDirectory(joinPath(bucketDirectory, relativePath));
+    }
+
     /** Returns the file or the directory that {@code key} stands for, or 0. */
     int findInode(User user, String bucketDirectory, String key) throws ClientException {
         if (!isRepresentable(key) || joinPath(bucketDirectory, key).startsWith(PathResolver.RESERVED_PATH + "/")) {
             return 0;
         }
+        checkNotInInnerBucket(bucketDirectory, key);
         ResolvedPath path = resolver.walkPath(user, joinPath(bucketDirectory, key));
         resolver.checkSearchable(user, path);
         int inode = path.getInode();
