@@ -145,11 +145,12 @@ public final class OpenBlockLength {
 
     /**
      * A recovery of restarted members keeps the longest of at least two replicas, so at most one member may have less than
-     * {@code length}. A member that does not answer may not have restarted, and a recovery can then rely on it alone.
+     * {@code length}. A member that does not answer may not have restarted, and a recovery can then rely on it alone, as it can on a complete one.
      */
     private static boolean survivesRecovery(List<MemberAnswer> answers, long length) {
         return length == 0
                 || (answers.stream().allMatch(MemberAnswer::hasAnswered)
+                        && answers.stream().noneMatch(answer -> answer.isComplete() && answer.length() < length)
                         && countMembers(answers, answer -> answer.getUsableLength() < length) <= 1);
     }
 
