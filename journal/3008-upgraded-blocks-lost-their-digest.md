@@ -8,4 +8,6 @@
 
 **Fix.** They get no flag. A block has no digest only while a shorter replica with its stamp is known and has not been deleted. The check excuses a block only until its first digest.
 
+That first kept the record of a shorter replica after a recovery had given the block a new stamp, so the block never got a digest again. Seed 51 of `SimulationTest` showed it. A new stamp now drops the record.
+
 **Test.** Two cases of `UnfinalizedRepairTest`: one for the wait, and one for the copy that the flag had prevented.

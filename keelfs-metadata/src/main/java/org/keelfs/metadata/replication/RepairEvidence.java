@@ -120,6 +120,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
             reopened.awaitedNodes().forEach((int nodeIndex) -> addAwaitedNode(blockId, nodeIndex));
         } else if (reopened != null && reopened.version().getGenerationStamp() == blocks.getStamp(blockId)) {
             reopened.awaitedNodes().forEach((int nodeIndex) -> addShorterReplica(blockId, nodeIndex));
+        } else {
+            // No seal can make a replica with an earlier stamp current.
+            shorterReplicas.removeBlock(blockId);
         }
         if (blocks.isSealed(blockId)) {
             onPrefixSealed(blockId);
