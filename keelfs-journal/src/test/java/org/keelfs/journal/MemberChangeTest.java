@@ -96,6 +96,28 @@ class MemberChangeTest {
         assertThat(write).isNotDone();
     }
 
+    /** One of two voters is no minority, so this is outside the fault model. */
+    @Test
+    void twoVotersElectNoServerUntilAnErasedDiskIsRestored() {
+        removeMember(JOURNAL_NODE, 2);
+        long lastId = cluster.writeRecords(1);
+        cluster.runPastTimeouts();
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        SimulatedDisk disk = cluster.journalMachines.get(1).getDisk();
+        SimulatedDisk.Snapshot currentDisk = disk.createSnapshot();
+        disk.erase();
+
+        IntStream.range(0, 2).forEach(cluster::startJournalNode);
+        IntStream.range(0, 2).forEach(cluster::startServer);
+        cluster.runPastTimeouts();
+        assertThat(cluster.findActiveServer()).isEmpty();
+
+        crashJournalNodes(1);
+        disk.restore(currentDisk);
+        cluster.startJournalNode(1);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
     @Test
     void replacesADeadNode() {
         crashJournalNodes(2);

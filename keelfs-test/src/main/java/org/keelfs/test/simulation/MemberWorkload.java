@@ -22,6 +22,9 @@ final class MemberWorkload {
     private final RandomGenerator random;
     private boolean stopped;
 
+    /** The journal node whose removal was requested last, or -1. */
+    private int lastRemovalIndex = -1;
+
     MemberWorkload(SimulatedCluster cluster, OperatorActions operator, Supplier<Members> committedMembers) {
         this.cluster = cluster;
         this.operator = operator;
@@ -43,7 +46,6 @@ final class MemberWorkload {
     private void requestChange() {
         Members members = committedMembers.get();
         MetadataServer server = cluster.findServer(cluster.guessActiveServer());
-        // Two removals in flight could go below the minimum, and the server refuses neither.
         if (server == null || !isCurrent(server.getInstance().getJournal().getMemberStatus(), members)) {
             return;
         }
@@ -58,9 +60,21 @@ final class MemberWorkload {
                     request.setAddress(machines.get(newIndex).getAddress().toString())
                             .build());
         } else if (changesServer || voterIndexes.size() > MIN_VOTER_COUNT) {
-            operator.changeMembers(request.setIndex(voterIndexes.get(random.nextInt(voterIndexes.size())))
+            int index = voterIndexes.get(random.nextInt(voterIndexes.size()));
+            operator.changeMembers(request.setIndex(changesServer ? index : selectJournalRemoval(index, voterIndexes))
                     .build());
         }
+    }
+
+    /**
+     * Repeats the last removal until it is committed. The server's status omits a request that waits for its probe record, and
+     * two such removals could leave fewer than {@link #MIN_VOTER_COUNT} voters.
+     */
+    private int selectJournalRemoval(int candidateIndex, List<Integer> voterIndexes) {
+        if (!voterIndexes.contains(lastRemovalIndex)) {
+            lastRemovalIndex = candidateIndex;
+        }
+        return lastRemovalIndex;
     }
 
     private static boolean isCurrent(MemberStatus status, Members members) {
