@@ -13,7 +13,7 @@ An independent tester (a model) found each of these. S3 has no rename, so a clie
 | The retry of a conditional upload replaced the file while an HDFS writer had it open. | A recognized repeat was committed again. | It only discards its staged file. | `changesNothingForTheRepeatOfAConditionalUpload` |
 
 **Nested buckets.** I first refused a copy onto the same path, and then deletes through the outer bucket. Neither stopped `rclone move` from the inner bucket to the outer one, which sends only valid deletes.
-So the outer bucket now neither lists, reads nor writes the inner one's directory, and those guards are gone. A copy of the outer bucket no longer includes the inner one.
+So the outer bucket now neither lists, reads nor writes the inner one's directory, and those guards are gone. Its listings first omitted that directory, and an independent tester (a model) showed that `aws s3 sync --delete` then emptied it in a mirror. Such a listing now fails.
 The tester's script for `rclone move` uploaded through the outer bucket. Its copy uploads through the inner one, and tries both directions.
 
 **Cost.** The file of a dead HDFS writer cannot be deleted through S3 until its lease has ended. The delete does not start a recovery: its retry would then succeed, and

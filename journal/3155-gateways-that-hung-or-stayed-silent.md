@@ -11,6 +11,7 @@ An independent tester (a model) found each of these.
 
 Jetty's `QoSHandler` frees a permit only when its request ends, so `PermitQueue` replaces it. A download beyond the budget is refused, because a queue would bring the deadlock back.
 
-Amazon S3 puts a late error into the body of its 200. Here the response is aborted instead: a client that does not read such a body would take a failed copy for done, and delete its source.
+Amazon S3 puts a late error into the body of its 200. We first aborted the response instead, for fear of clients that do not read such a body. An independent tester (a model) showed that the AWS CLI then exits with 0.
+So a copy now ends with its error (`ResponsePaddingTest.endsACopyWithItsError`), and only a batch of deletes is aborted.
 
-**Cost.** An open download keeps a thread and about 400 KB. A padded response closes its connection, and its late error has no code.
+**Cost.** An open download keeps a thread and about 400 KB. A padded response closes its connection.

@@ -35,11 +35,16 @@ public abstract class FrontEndHandler extends Handler.Abstract {
     protected abstract void serveRequest(Request request, Response response, ClientConnection connection)
             throws IOException;
 
-    /** Writes {@code error} to {@code response}, which has been reset. An exception aborts the response. */
+    /** Writes {@code error} to {@code response}, which has been reset unless it {@linkplain #acceptsLateError accepts a late error}. An exception aborts the response. */
     protected abstract void sendError(Request request, Response response, Exception error) throws IOException;
 
     /** Returns whether {@code request} is meant to wait, so that it must not take the permit of a read. */
     protected boolean isLongPoll(Request request) {
+        return false;
+    }
+
+    /** Returns whether the client of {@code request} looks for an error in the body of a response that has started as a success. */
+    protected boolean acceptsLateError(Request request) {
         return false;
     }
 
@@ -93,10 +98,11 @@ public abstract class FrontEndHandler extends Handler.Abstract {
                             ((InetSocketAddress) request.getConnectionMetaData().getRemoteSocketAddress()).getAddress())
                     .run(() -> Uncheck.run(() -> serveRequest(request, response, connection)));
         } catch (RuntimeException e) {
-            if (response.isCommitted()) {
+            if (!response.isCommitted()) {
+                resetResponse(response);
+            } else if (!acceptsLateError(request)) {
                 throw e;
             }
-            resetResponse(response);
             Exception error =
                     e instanceof UncheckedIOException unchecked ? Objects.requireNonNull(unchecked.getCause()) : e;
             if (isAuthenticated(request)) {

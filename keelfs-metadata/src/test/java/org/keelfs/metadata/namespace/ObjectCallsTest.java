@@ -371,8 +371,9 @@ class ObjectCallsTest extends NamespaceFixture {
         List.of("a/inner/b/key", "a/inner2/key").forEach(key -> putObject(key, 1));
         addBucket("inner", "/data/a/inner");
 
-        assertThat(listKeys("", "")).containsExactly("a/inner2/key");
-        assertThat(listKeys("a/", "/")).containsExactly("a/inner2/");
+        assertRefused(ErrorKind.ACCESS_DENIED, createListing("", "", ""));
+        assertThat(listKeys("a/inner2", "")).containsExactly("a/inner2/key");
+        assertThat(listKeys("a/", "/")).containsExactly("a/inner/", "a/inner2/");
         for (String key : List.of("a/inner/", "a/inner/b/key", "a/inner/absent")) {
             assertRefused(ErrorKind.ACCESS_DENIED, createListing(key, "", ""));
             assertRefused(ErrorKind.ACCESS_DENIED, createOpen(key));

@@ -23,7 +23,7 @@ import org.keelfs.s3.wire.XmlWriter;
 
 /** PutObject and UploadPart, and their forms that copy from another object. */
 final class ObjectWrites {
-    private static final String COPY_SOURCE = "x-amz-copy-source";
+    static final String COPY_SOURCE = "x-amz-copy-source";
 
     private ObjectWrites() {}
 

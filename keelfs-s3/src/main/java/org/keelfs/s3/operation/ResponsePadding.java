@@ -16,7 +16,7 @@ import org.keelfs.s3.wire.XmlWriter;
 
 /**
  * Keeps the client of a long operation from its read timeout, as S3 does: it sends status 200, the XML declaration and whitespace.
- * A later failure aborts the response, because some clients take an error document in it for success.
+ * A later failure ends a copy with an error document, and aborts any other response, whose client would take that for success.
  */
 final class ResponsePadding implements AutoCloseable {
     /** pyarrow gives up after 3 s with less than a byte a second. */

@@ -15,6 +15,7 @@ import org.apache.hadoop.ipc.StandbyException;
 import org.apache.hadoop.security.AccessControlException;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -103,6 +104,12 @@ public final class S3Handler extends FrontEndHandler {
             refusal.getDetails().forEach(xml::addField);
         }
         xml.sendDocument(response);
+    }
+
+    /** S3 reports the late failure of a copy in that way. The AWS CLI takes an aborted copy for a success. */
+    @Override
+    protected boolean acceptsLateError(Request request) {
+        return HttpMethod.PUT.is(request.getMethod()) && request.getHeaders().contains(ObjectWrites.COPY_SOURCE);
     }
 
     private static S3Error classifyFailure(Exception failure) {

@@ -29,6 +29,7 @@ class ResponsePaddingTest {
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+    private volatile boolean acceptsLateError;
     private InputStream body;
 
     @BeforeEach
@@ -37,6 +38,7 @@ class ResponsePaddingTest {
             @Override
             protected void serveRequest(Request request, Response response, ClientConnection connection)
                     throws IOException {
+                markAuthenticated(request);
                 String rootName;
                 try (var _ = new ResponsePadding(response, connection)) {
                     rootName = result.join();
@@ -45,7 +47,15 @@ class ResponsePaddingTest {
             }
 
             @Override
-            protected void sendError(Request request, Response response, Exception error) {}
+            protected void sendError(Request request, Response response, Exception error) throws IOException {
+                response.setStatus(500);
+                XmlWriter.createError().sendDocument(response);
+            }
+
+            @Override
+            protected boolean acceptsLateError(Request request) {
+                return acceptsLateError;
+            }
         });
         server.start();
         HttpRequest request = HttpRequest.newBuilder(
@@ -69,6 +79,14 @@ class ResponsePaddingTest {
         result.complete("Result");
 
         assertThat(body.readAllBytes()).asString(UTF_8).matches(" *<Result [^>]*></Result>");
+    }
+
+    @Test
+    void endsACopyWithItsError() throws IOException {
+        acceptsLateError = true;
+        result.completeExceptionally(new IOException("refused"));
+
+        assertThat(body.readAllBytes()).asString(UTF_8).matches(" *<Error></Error>");
     }
 
     @Test

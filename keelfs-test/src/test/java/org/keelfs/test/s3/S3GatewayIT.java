@@ -362,19 +362,28 @@ class S3GatewayIT {
                 .setBucket(Bucket.newBuilder().setName("inner").setDirectory("/data/inner"))
                 .build();
         cluster.getAdminClient().call(S3Operations.CHANGE, addition, "");
-        String uploadId = s3.createMultipartUpload(
-                        create -> create.bucket("inner").key("key"))
-                .uploadId();
+        try {
+            String uploadId = s3.createMultipartUpload(
+                            create -> create.bucket("inner").key("key"))
+                    .uploadId();
 
-        assertRefused("AccessDenied", () -> copyObject(BUCKET, "inner/key", "inner", "key"));
-        assertRefused(
-                "AccessDenied",
-                () -> s3.uploadPartCopy(copy -> copy.sourceBucket(BUCKET)
-                        .sourceKey("inner/key")
-                        .destinationBucket("inner")
-                        .destinationKey("key")
-                        .uploadId(uploadId)
-                        .partNumber(1)));
+            assertRefused("AccessDenied", () -> copyObject(BUCKET, "inner/key", "inner", "key"));
+            assertRefused(
+                    "AccessDenied",
+                    () -> s3.uploadPartCopy(copy -> copy.sourceBucket(BUCKET)
+                            .sourceKey("inner/key")
+                            .destinationBucket("inner")
+                            .destinationKey("key")
+                            .uploadId(uploadId)
+                            .partNumber(1)));
+        } finally {
+            // Other tests list the whole outer bucket.
+            cluster.getAdminClient()
+                    .call(
+                            S3Operations.CHANGE,
+                            addition.toBuilder().setRemove(true).build(),
+                            "");
+        }
     }
 
     @Test

@@ -29,7 +29,7 @@ import org.keelfs.metadata.s3.proto.ObjectStatus;
  * compares signed bytes, but the names with a common prefix are adjacent in both orders. So the walker sorts such a range itself
  * if it is small, and otherwise splits it by the next byte.
  *
- * <p>Every directory holds a key or is one, except those above an inner bucket, so the work between two keys is bounded by the length of a path.
+ * <p>Every directory holds a key or is one, so the work between two keys is bounded by the length of a path.
  */
 final class KeyWalker {
     private static final int MAX_SORTED_COUNT = 128;
@@ -117,10 +117,6 @@ final class KeyWalker {
             subranges.forEach(pendingRanges::push);
             return;
         }
-        if (inodes.isDirectory(range.child())
-                && paths.isInnerBucket(bucketDirectory, new String(key, 0, key.length - 1, UTF_8))) {
-            return;
-        }
         int commonLength = findCommonPrefixLength(key);
         if (commonLength >= 0) {
             byte[] commonPrefix = Arrays.copyOf(key, commonLength);
@@ -128,6 +124,10 @@ final class KeyWalker {
             lastKey = Collections.max(
                     List.of(lastKey, Bytes.concat(commonPrefix, ABOVE_ALL_KEYS)), Arrays::compareUnsigned);
             return;
+        }
+        // A listing without an inner bucket's keys would pass for a whole one, and a mirror would delete them.
+        if (inodes.isDirectory(range.child())) {
+            paths.checkNotInInnerBucket(bucketDirectory, new String(key, UTF_8));
         }
         if (paths.isObject(range.child())) {
             addEntry(key, range.child());

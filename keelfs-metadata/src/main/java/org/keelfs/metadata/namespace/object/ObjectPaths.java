@@ -115,7 +115,7 @@ public final class ObjectPaths {
         }
     }
 
-    boolean isInnerBucket(String bucketDirectory, String relativePath) {
+    private boolean isInnerBucket(String bucketDirectory, String relativePath) {
         return state.getS3Registry().isBucketDirectory(joinPath(bucketDirectory, relativePath));
     }
 
