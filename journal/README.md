@@ -264,3 +264,4 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [2770](2770-reproductions-and-guides.md) The reproduction scripts and the guides, once more
 - [2780](2780-final-figures-at-full-scale.md) Commit 9b803cfb against the released version 3 at full scale
 - [2790](2790-the-final-check.md) The final check of feature version 4
+- [3400](3400-what-the-first-fixes-cost.md) What the first fixes cost

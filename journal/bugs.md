@@ -540,3 +540,6 @@ reproduction script. Those are not in this repository. [Design decisions](README
 - [3358](3358-high-replication-stalled-the-apply-thread.md) Bug: raising or lowering a replication of 512 stalled the apply thread
 - [3359](3359-the-check-of-leases-had-no-bound.md) Bug: the check of leases visited every recovery in one task
 - [3360](3360-snapshot-replies-counted-against-no-user.md) Bug: replies about snapshots counted against no user
+- [3008](3008-upgraded-blocks-lost-their-digest.md) A truncate discarded the digest of every block from before the upgrade
+- [3110](3110-the-simulated-operator-left-two-voters.md) The simulated operator left two voters
+- [3319](3319-a-reader-overtook-a-recovery.md) Bug: a reader got bytes that a running recovery then dropped
