@@ -10,4 +10,7 @@ public interface BlockReportListener {
 
     /** A volume's snapshot is complete, which can have changed the replicas of any block. */
     default void onFullReportApplied(int volumeIndex) {}
+
+    /** The replicas of a lost or failed volume have been removed from the map. */
+    default void onVolumePurged() {}
 }

@@ -138,12 +138,12 @@ final class BlockAssessment {
 
     /** Returns whether the block has its target if the replicas of nodes that are still draining count. */
     boolean hasTargetWithDrainingNodes() {
-        return leavingNodes
-                        .intStream()
-                        .filter(nodeIndex ->
-                                cluster.roster().getNode(nodeIndex).serviceState() == ServiceState.DRAINING)
-                        .count()
-                >= getShortfall();
+        int drainingCount = 0;
+        for (int position = 0; position < leavingNodes.size(); position++) {
+            RosterNode node = cluster.roster().getNode(leavingNodes.getInt(position));
+            drainingCount += node.serviceState() == ServiceState.DRAINING ? 1 : 0;
+        }
+        return drainingCount >= getShortfall();
     }
 
     /** Returns whether a present volume has a current replica, counted or not. */

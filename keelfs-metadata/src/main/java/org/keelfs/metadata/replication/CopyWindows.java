@@ -1,13 +1,10 @@
 package org.keelfs.metadata.replication;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
@@ -27,9 +24,14 @@ final class CopyWindows {
     private static final int WINDOWS_PER_SECOND = 4;
     private static final long MAX_SUCCESS_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final Int2IntOpenHashMap usedSlotsByNode = new Int2IntOpenHashMap();
-    private final Int2ObjectMap<LongList> copyLengthsByNode = new Int2ObjectOpenHashMap<>();
-    private final Int2LongMap successNanosByNode = new Int2LongOpenHashMap();
+    private static final class Window {
+        final LongList copyLengths = new LongArrayList();
+        int usedSlots;
+        boolean hasSucceeded;
+        long successNanos;
+    }
+
+    private final List<Window> windowsByNode = new ArrayList<>();
     private final Clock clock;
     private final int initialCopyCount;
     private final Supplier<Long> bandwidth;
@@ -47,10 +49,10 @@ final class CopyWindows {
 
     /** Returns the node's used slots, or {@link #SLOT_COUNT} if it has to finish a copy before it gets another. */
     int getUsedSlots(int nodeIndex) {
-        return copyLengthsByNode.getOrDefault(nodeIndex, LongList.of()).size() >= initialCopyCount
-                        && !hasRecentSuccess(nodeIndex)
+        Window window = getWindow(nodeIndex);
+        return window.copyLengths.size() >= initialCopyCount && !hasRecentSuccess(window)
                 ? SLOT_COUNT
-                : usedSlotsByNode.get(nodeIndex);
+                : window.usedSlots;
     }
 
     long getTotalUsedSlots() {
@@ -58,7 +60,9 @@ final class CopyWindows {
     }
 
     void recordSuccess(int nodeIndex) {
-        successNanosByNode.put(nodeIndex, clock.nowNanos());
+        Window window = getWindow(nodeIndex);
+        window.hasSucceeded = true;
+        window.successNanos = clock.nowNanos();
     }
 
     boolean isFull(int nodeIndex) {
@@ -72,17 +76,26 @@ final class CopyWindows {
 
     void addCopy(int nodeIndex, long length) {
         followBandwidth();
-        copyLengthsByNode.computeIfAbsent(nodeIndex, _ -> new LongArrayList()).add(length);
-        addSlots(nodeIndex, countSlots(length));
+        Window window = getWindow(nodeIndex);
+        window.copyLengths.add(length);
+        addSlots(window, countSlots(length));
     }
 
     void removeCopy(int nodeIndex, long length) {
-        copyLengthsByNode.get(nodeIndex).rem(length);
-        addSlots(nodeIndex, -countSlots(length));
+        Window window = getWindow(nodeIndex);
+        window.copyLengths.rem(length);
+        addSlots(window, -countSlots(length));
     }
 
-    private void addSlots(int nodeIndex, int slotCount) {
-        usedSlotsByNode.addTo(nodeIndex, slotCount);
+    private Window getWindow(int nodeIndex) {
+        while (windowsByNode.size() <= nodeIndex) {
+            windowsByNode.add(new Window());
+        }
+        return windowsByNode.get(nodeIndex);
+    }
+
+    private void addSlots(Window window, int slotCount) {
+        window.usedSlots += slotCount;
         totalUsedSlots += slotCount;
     }
 
@@ -91,16 +104,16 @@ final class CopyWindows {
         long newBytesPerSlot = bandwidth.get() / WINDOWS_PER_SECOND / SLOT_COUNT;
         if (newBytesPerSlot != bytesPerSlot) {
             bytesPerSlot = newBytesPerSlot;
-            usedSlotsByNode.clear();
             totalUsedSlots = 0;
-            copyLengthsByNode.forEach(
-                    (nodeIndex, lengths) -> lengths.forEach(length -> addSlots(nodeIndex, countSlots(length))));
+            for (Window window : windowsByNode) {
+                window.usedSlots = 0;
+                window.copyLengths.forEach(length -> addSlots(window, countSlots(length)));
+            }
         }
     }
 
-    private boolean hasRecentSuccess(int nodeIndex) {
-        return successNanosByNode.containsKey(nodeIndex)
-                && clock.nowNanos() - successNanosByNode.get(nodeIndex) < MAX_SUCCESS_AGE_NANOS;
+    private boolean hasRecentSuccess(Window window) {
+        return window.hasSucceeded && clock.nowNanos() - window.successNanos < MAX_SUCCESS_AGE_NANOS;
     }
 
     private int countSlots(long length) {

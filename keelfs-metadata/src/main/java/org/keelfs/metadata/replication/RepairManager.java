@@ -88,6 +88,10 @@ public final class RepairManager implements AutoCloseable {
     private long scanDurationNanos;
     private boolean scanRunning;
     private boolean scanNeeded = true;
+
+    /** A scan that precedes a purge finds nothing to repair, so the next one does not wait. */
+    private boolean purgedSinceScanStart;
+
     private boolean refreshNeeded;
     private boolean neededScanRunning;
     private CountPhase countPhase = CountPhase.IDLE;
@@ -318,7 +322,7 @@ public final class RepairManager implements AutoCloseable {
 
     private long computeScanPauseNanos(boolean isDraining) {
         if (scanNeeded) {
-            return CHANGE_PAUSE_FACTOR * scanDurationNanos;
+            return purgedSinceScanStart ? 0 : CHANGE_PAUSE_FACTOR * scanDurationNanos;
         }
         return isDraining || refreshNeeded || lastScan.hasFindings()
                 ? Math.max(MIN_REFRESH_PAUSE_NANOS, REFRESH_PAUSE_FACTOR * scanDurationNanos)
@@ -329,6 +333,7 @@ public final class RepairManager implements AutoCloseable {
         drainMonitor.beginScan();
         neededScanRunning = scanNeeded;
         scanNeeded = false;
+        purgedSinceScanStart = false;
         refreshNeeded = false;
         scanRunning = true;
         long startNanos = cluster.nowNanos();
@@ -429,6 +434,12 @@ public final class RepairManager implements AutoCloseable {
         @Override
         public void onFullReportApplied(int volumeIndex) {
             scanNeeded = true;
+        }
+
+        @Override
+        public void onVolumePurged() {
+            scanNeeded = true;
+            purgedSinceScanStart = true;
         }
 
         /** The roster or a volume's report state has changed. */

@@ -13,6 +13,7 @@ import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.report.proto.VolumeDigest;
+import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.BufferedChunk;
 import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -218,6 +219,8 @@ final class VolumeReport {
             completeFullReport();
         } else {
             enterPhase(Phase.INCOMPLETE, null);
+            context.applyLoop()
+                    .execute(() -> context.locations().notifyBlockReportListeners(BlockReportListener::onVolumePurged));
         }
     }
 

@@ -30,6 +30,20 @@ class SmallBlockRepairTest {
         assertThat(countBlocksShortAtDeadline(Duration.ofMillis(300))).isZero();
     }
 
+    @Test
+    void startsRepairWhenThePurgeEndsAfterASlowScan() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.runSeconds(5);
+        SimulatedNode server = cluster.awaitActiveServer();
+        server.stallWorkerPool("report-scan", Duration.ofSeconds(4));
+        server.stallWorkerPool("replication-scan", Duration.ofSeconds(3));
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(4);
+
+        cluster.assertOrderCounts(1, 0);
+    }
+
     /** During the repair, each task of a storage node waits for up to {@code maxTaskDelay}. */
     private long countBlocksShortAtDeadline(Duration maxTaskDelay) throws IOException {
         List<Long> blockIds = new ArrayList<>();
