@@ -39,14 +39,15 @@ public final class SlotGroup {
     /** The largest {@code range_bits} with which the most groups and replicas fit into a chunk. */
     public static final int MAX_RANGE_BITS = 22;
 
+    public static final int HEADER_BYTES = 15;
+
     /** The longest group that {@link #skipGroup} accepts. */
-    public static final int MAX_ENCODED_BYTES = 15 + CAPACITY * 31 / Byte.SIZE + 255;
+    public static final int MAX_ENCODED_BYTES = HEADER_BYTES + CAPACITY * 31 / Byte.SIZE + 255;
 
     private static final int FIRST_SLOT_OFFSET = 8;
     private static final int COUNT_OFFSET = 12;
     private static final int WIDTH_OFFSET = 13;
     private static final int HIGH_BYTES_OFFSET = 14;
-    private static final int HEADER_BYTES = 15;
     private static final int MAX_HIGH_BYTES = 3 * CAPACITY / Byte.SIZE;
     private static final int MAX_CHUNK_BYTES = 128 * HEADER_BYTES + MAX_CHUNK_REPLICA_COUNT * Integer.BYTES;
 

@@ -163,8 +163,8 @@ final class BlockRows {
     }
 
     /**
-     * Returns the {@link ReplicaDigest} hash of the replica that the row describes. This method and {@link #isExpectedInScan} bypass
-     * {@link RowTable}'s accessors, which a metadata server does not inline, because a range sweep calls them for every slot.
+     * Returns the {@link ReplicaDigest} hash of the replica that the row describes. This method and the three that follow bypass
+     * {@link RowTable}'s accessors, which a metadata server does not inline, because a sweep or a scan calls them for every slot.
      */
     long computeHash(int slot) {
         long position = (long) slot * ROW_BYTES;
@@ -176,6 +176,15 @@ final class BlockRows {
 
     boolean isExpectedInScan(int slot) {
         return hasExpectedState(segment.get(LONG, (long) slot * ROW_BYTES + STAMP_OFFSET));
+    }
+
+    int getReplicationInScan(int slot) {
+        return (int) (segment.get(LONG, (long) slot * ROW_BYTES + LENGTH_OFFSET) >>> REPLICATION_SHIFT);
+    }
+
+    /** Returns the field that holds the {@link HolderDigest}, whatever it contains. */
+    int getDigestFieldInScan(int slot) {
+        return (int) (segment.get(LONG, (long) slot * ROW_BYTES + OWNER_OFFSET) >>> Integer.SIZE);
     }
 
     private static boolean hasExpectedState(long stampField) {

@@ -30,6 +30,7 @@ import org.keelfs.metadata.table.TableMemory;
  */
 public final class GroupBuffer implements AutoCloseable {
     static final int PAGE_BYTES = 2048;
+    static final int MAX_PAGE_GROUP_COUNT = PAGE_BYTES / (Integer.BYTES + SlotGroup.HEADER_BYTES);
 
     private static final int GROUP_INDEX_BITS = Integer.numberOfTrailingZeros(SlotGroup.MAX_GROUP_COUNT);
     private static final int MAX_CHUNK_COUNT = Integer.MAX_VALUE >>> GROUP_INDEX_BITS;

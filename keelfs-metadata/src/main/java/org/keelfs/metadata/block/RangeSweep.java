@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * volumes together are dense in slot order, so rows and words are accessed in sequence (journal/1900).
  */
 public final class RangeSweep {
-    private final BufferedChunk[] chunks;
+    private final ClaimedChunks chunks;
     private final int[] ranges;
     private final Runnable callback;
     private final AtomicInteger nextRangeIndex = new AtomicInteger();
@@ -17,7 +17,7 @@ public final class RangeSweep {
 
     private RangeSweep(GroupBuffer buffer, Runnable callback) {
         this.callback = callback;
-        chunks = buffer.getChunks();
+        chunks = new ClaimedChunks(buffer);
         ranges = buffer.getRanges();
     }
 

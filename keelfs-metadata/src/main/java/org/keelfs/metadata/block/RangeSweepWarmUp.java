@@ -52,10 +52,10 @@ final class RangeSweepWarmUp {
             Objects.requireNonNull(buffer.tryAdd(reports.get(volumeIndex)))
                     .claim(volumeIndex, volumeIndex == 1 ? LongSet.of(blockIds[BLOCK_COUNT / 2]) : LongSet.of());
         }
-        RangeUpdater rangeUpdater = new RangeUpdater(updater, buffer, buffer.getChunks());
+        RangeUpdater rangeUpdater = new RangeUpdater(updater, buffer, new ClaimedChunks(buffer));
         GroupBuffer sparseBuffer = new GroupBuffer(memory, BUFFER_BYTES, RANGE_BITS);
         Objects.requireNonNull(sparseBuffer.tryAdd(reports.getLast())).claim(VOLUME_COUNT - 1, LongSet.of());
-        RangeUpdater sparseUpdater = new RangeUpdater(updater, sparseBuffer, sparseBuffer.getChunks());
+        RangeUpdater sparseUpdater = new RangeUpdater(updater, sparseBuffer, new ClaimedChunks(sparseBuffer));
         for (int sweep = 0; sweep < sweepCount && !isCancelled.getAsBoolean(); sweep++) {
             sweepRanges(sparseUpdater, sparseBuffer.getRanges());
             sweepRanges(rangeUpdater, buffer.getRanges());

@@ -88,6 +88,15 @@ final class ReplicaMap {
                         || getInlineVolume(word, 2) == volumeIndex);
     }
 
+    /** Returns whether {@code word} is unlocked, and has no replicas but inline ones. */
+    static boolean isInline(long word) {
+        return word >>> (INLINE_COUNT * VOLUME_BITS) == 0;
+    }
+
+    static int countInlineVolumes(long word) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(word) + VOLUME_BITS - 1) / VOLUME_BITS;
+    }
+
     static boolean hasInlineCapacity(long word) {
         return word >>> ((INLINE_COUNT - 1) * VOLUME_BITS) == 0;
     }
@@ -98,7 +107,7 @@ final class ReplicaMap {
 
     /** Returns {@code word} with the inline replicas of {@code addedWord}, or 0 if they do not fit or a volume would repeat. */
     static long mergeInlineVolumes(long word, long addedWord) {
-        int shift = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(addedWord), VOLUME_BITS) * VOLUME_BITS;
+        int shift = countInlineVolumes(addedWord) * VOLUME_BITS;
         long merged = word << shift | addedWord;
         int first = getInlineVolume(merged, 0);
         int second = getInlineVolume(merged, 1);
@@ -128,14 +137,14 @@ final class ReplicaMap {
     }
 
     /** Loads the row and the word of each slot, in loops so short that the processor overlaps many cache misses. */
-    long prefetchSlots(int[] slots, int slotCount) {
+    long prefetchSlots(int[] slots, int fromIndex, int toIndex) {
         MemorySegment rowMemory = rows.getTable().getReadOnlySegment();
         MemorySegment wordMemory = words;
         long sum = 0;
-        for (int index = 0; index < slotCount; index++) {
+        for (int index = fromIndex; index < toIndex; index++) {
             sum += rowMemory.get(JAVA_BYTE, (long) slots[index] * BlockRows.ROW_BYTES);
         }
-        for (int index = 0; index < slotCount; index++) {
+        for (int index = fromIndex; index < toIndex; index++) {
             sum += wordMemory.get(JAVA_BYTE, (long) slots[index] * Long.BYTES);
         }
         return sum;

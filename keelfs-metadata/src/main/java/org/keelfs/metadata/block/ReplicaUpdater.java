@@ -94,6 +94,10 @@ public final class ReplicaUpdater {
         return true;
     }
 
+    public int getSlotCount() {
+        return blocks.getSlotCount();
+    }
+
     public long getLastIssuedStamp() {
         return blocks.getStampCounter().getLastStamp();
     }
@@ -114,7 +118,7 @@ public final class ReplicaUpdater {
     }
 
     private void prefetchSlots(int[] slots, int slotCount) {
-        long sum = map.prefetchSlots(slots, slotCount);
+        long sum = map.prefetchSlots(slots, 0, slotCount);
         // An unconditional store would invalidate this object's cache line for every other report thread.
         if (sum == Long.MIN_VALUE) {
             prefetchedSum = sum;

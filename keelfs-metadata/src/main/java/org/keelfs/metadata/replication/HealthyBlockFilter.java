@@ -5,6 +5,7 @@ import java.util.BitSet;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.HolderDigest;
 import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.block.ScannedSlot;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.proto.ServiceState;
 
@@ -13,6 +14,12 @@ import org.keelfs.metadata.proto.ServiceState;
  * accepts a block that needs work, and may reject one that does not. Used by one thread, for one scan.
  */
 final class HealthyBlockFilter {
+    /** The fields of {@link #volumeTable}: one bit that stands for the rack, and the node's {@link HolderDigest#getTerm}. */
+    private static final int RACK_BIT = 0;
+
+    private static final int DIGEST_TERM = 1;
+    private static final int FIELD_COUNT = 2;
+
     private final BlockTable blocks;
     private final ReplicaLocations locations;
     /** Every bit of a digest if blocks have holder digests, and otherwise 0. */
@@ -20,29 +27,31 @@ final class HealthyBlockFilter {
 
     private final IntArrayList volumeIndexes = new IntArrayList();
 
-    /** One bit that stands for the volume's rack, or none unless the volume is present and in service. */
-    private final long[] rackBitsByVolume;
+    private final ScannedSlot cursor;
+    private final int volumeCount;
 
-    private final long[] digestTermsByVolume;
+    /** The fields of each volume, which are 0 unless it is present and in service. */
+    private final long[] volumeTable;
 
     HealthyBlockFilter(ClusterView cluster, BitSet presumedAbsentVolumes) {
         blocks = cluster.blocks();
         locations = cluster.locations();
-        digestMask = cluster.hasHolderDigests() ? Integer.MAX_VALUE : 0;
+        digestMask = cluster.hasHolderDigests() ? -1 : 0;
         BitSet uncountedVolumes = cluster.accounting().getUncountedVolumes().getVolumes();
-        rackBitsByVolume = new long[cluster.roster().getVolumeCount()];
-        digestTermsByVolume = new long[rackBitsByVolume.length];
+        cursor = new ScannedSlot(blocks);
+        volumeCount = cluster.roster().getVolumeCount();
+        volumeTable = new long[FIELD_COUNT * (volumeCount + 1)];
         for (RosterNode node : cluster.roster().getNodes()) {
             cluster.roster()
                     .streamVolumes(node)
                     .filter(volume -> node.serviceState() == ServiceState.IN_SERVICE
                             && node.index() < HolderDigest.MAX_NODE_COUNT
-                            && volume.index() < rackBitsByVolume.length
+                            && volume.index() < volumeCount
                             && !uncountedVolumes.get(volume.index())
                             && BlockAssessment.isPresent(volume, presumedAbsentVolumes))
                     .forEach(volume -> {
-                        rackBitsByVolume[volume.index()] = 1L << (node.rackIndex() % Long.SIZE);
-                        digestTermsByVolume[volume.index()] = HolderDigest.getTerm(node.index());
+                        volumeTable[getTableIndex(volume.index()) + RACK_BIT] = 1L << (node.rackIndex() % Long.SIZE);
+                        volumeTable[getTableIndex(volume.index()) + DIGEST_TERM] = HolderDigest.getTerm(node.index());
                     });
         }
     }
@@ -57,9 +66,8 @@ final class HealthyBlockFilter {
     long findHealthySlots(int firstSlot, int slotCount) {
         long healthyBits = 0;
         for (int offset = 0; offset < slotCount; offset++) {
-            long blockId = blocks.getBlockIdAt(firstSlot + offset);
-            if (blockId != BlockTable.NO_BLOCK && blocks.isExpected(blockId)) {
-                healthyBits |= (computeMismatch(blockId) - 1L) >>> (Long.SIZE - 1) << offset;
+            if (cursor.moveToExpectedBlock(firstSlot + offset)) {
+                healthyBits |= (computeMismatch(firstSlot + offset) - 1) >>> (Long.SIZE - 1) << offset;
             }
         }
         int endSlot = firstSlot + slotCount;
@@ -72,18 +80,34 @@ final class HealthyBlockFilter {
     }
 
     /** Returns 0 if the numbers of replicas and of racks equal the block's target and its digest is exact, and otherwise a positive value. */
-    private int computeMismatch(long blockId) {
-        locations.collectCurrentVolumes(blockId, volumeIndexes);
+    private long computeMismatch(int slot) {
         long rackBits = 0;
         long termSum = 0;
-        for (int position = 0; position < volumeIndexes.size(); position++) {
-            int volumeIndex = volumeIndexes.getInt(position);
-            rackBits |= volumeIndex < rackBitsByVolume.length ? rackBitsByVolume[volumeIndex] : 0;
-            termSum += volumeIndex < digestTermsByVolume.length ? digestTermsByVolume[volumeIndex] : 0;
+        int replicaCount;
+        if (cursor.hasOnlyInlineReplicas()) {
+            replicaCount = cursor.getInlineReplicaCount();
+            for (int position = 0; position < ScannedSlot.INLINE_COUNT; position++) {
+                int index = getTableIndex(cursor.getInlineVolume(position));
+                rackBits |= volumeTable[index + RACK_BIT];
+                termSum += volumeTable[index + DIGEST_TERM];
+            }
+        } else {
+            locations.collectCurrentVolumes(blocks.getBlockIdAt(slot), volumeIndexes);
+            replicaCount = volumeIndexes.size();
+            for (int position = 0; position < replicaCount; position++) {
+                int index = getTableIndex(volumeIndexes.getInt(position));
+                rackBits |= volumeTable[index + RACK_BIT];
+                termSum += volumeTable[index + DIGEST_TERM];
+            }
         }
-        int target = blocks.getReplication(blockId);
-        return (Long.bitCount(rackBits) ^ target)
-                | (volumeIndexes.size() ^ target)
-                | ((blocks.getHolderDigest(blockId) ^ HolderDigest.encodeTermSum(termSum)) & digestMask);
+        int target = cursor.getReplication();
+        return Integer.toUnsignedLong((Long.bitCount(rackBits) ^ target)
+                | (replicaCount ^ target)
+                | ((cursor.getHolderDigestField() ^ HolderDigest.encodeTermSum(termSum)) & digestMask));
+    }
+
+    /** Accepts -1, and a volume that was added during the scan. Both have an entry of zeros. */
+    private int getTableIndex(int volumeIndex) {
+        return FIELD_COUNT * Math.min(volumeIndex & Integer.MAX_VALUE, volumeCount);
     }
 }

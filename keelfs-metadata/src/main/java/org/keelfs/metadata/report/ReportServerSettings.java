@@ -24,7 +24,7 @@ public final class ReportServerSettings {
             18,
             1,
             SlotGroup.MAX_RANGE_BITS,
-            "Buffered reports are applied in ranges of 2^N block table slots. Each thread needs 16 bytes a slot, which should fit the processor's cache. Smaller ranges make reports larger.");
+            "Buffered reports are applied in ranges of 2^N block table slots. Each thread needs about 24 bytes of heap a slot. Smaller ranges make reports larger.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(CHUNK_WINDOW, SWEEP_MEMORY, SWEEP_RANGE_BITS);
 

@@ -43,8 +43,11 @@ final class SweepScheduler implements AutoCloseable {
     private static final Duration SHORT_SILENCE = Duration.ofMillis(20);
     private static final Duration SILENCE = Duration.ofMillis(200);
 
-    /** The longest time for which a chunk that could be applied waits for further ones. */
+    /** The longest time for which a chunk that could be applied waits for further ones, in a small table. */
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
+
+    /** A large table's reports take longer to arrive, and a sweep of some of them takes the processors that receive the rest. */
+    private static final long MAX_DELAY_NANOS_PER_SLOT = 30;
 
     /** An empty batch is given up this long after the block table was loaded, or the previous sweep ended. */
     private static final Duration MAX_EMPTY_DURATION = Duration.ofSeconds(5);
@@ -231,7 +234,7 @@ final class SweepScheduler implements AutoCloseable {
             }
             Duration silence = nodeShare >= SUFFICIENT_NODE_SHARE ? SHORT_SILENCE : SILENCE;
             return nowNanos - batch.lastArrivalNanos >= silence.toNanos()
-                    || Math.min(nowNanos - batch.firstArrivalNanos, nowNanos - loadedNanos) >= MAX_DELAY.toNanos();
+                    || Math.min(nowNanos - batch.firstArrivalNanos, nowNanos - loadedNanos) >= Math.max(MAX_DELAY.toNanos(), MAX_DELAY_NANOS_PER_SLOT * updater.getSlotCount());
         }
     }
 
