@@ -96,6 +96,7 @@ public final class TrainCommand implements Callable<Integer> {
                     NodeKind.METADATA_SERVER,
                     List.of(
                             "-XX:AOTCacheOutput=" + trainedFile,
+                            "-D" + AotCache.TRAINING_PROPERTY + "=true",
                             "-Xlog:class+init:file=" + logPattern + ":none:filecount=0"));
             cluster.setNodeSettings(
                     SERVER_NAME,

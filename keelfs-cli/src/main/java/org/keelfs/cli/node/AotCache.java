@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
  * beside the jars, because it is valid only for them and for the JDK that created it. The JVM ignores an invalid one.
  */
 public final class AotCache {
+    /** The system property that is true in the server whose run creates the cache. */
+    public static final String TRAINING_PROPERTY = "keelfs.training";
+
     private static final Logger LOG = LoggerFactory.getLogger(AotCache.class);
 
     /** Excludes the classes that the JVM generates: method handle forms, proxies, and lambdas (named with a "+"). */

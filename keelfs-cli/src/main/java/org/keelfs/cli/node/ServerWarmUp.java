@@ -39,6 +39,9 @@ final class ServerWarmUp {
      */
     private static final int SPARE_SWEEPS_PER_ROUND = 2;
 
+    /** The cache of {@code keelfs train} then lets every later process optimize the whole sweep early. */
+    private static final boolean IS_TRAINING_RUN = Boolean.getBoolean(AotCache.TRAINING_PROPERTY);
+
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** A restart's first write comes within this time of the replay, and the call warm-up would only slow its backlog. */
@@ -66,9 +69,7 @@ final class ServerWarmUp {
             var _ = NodeTls.load(configuration);
             warmUp.startLoadWarmUps();
             warmUp.runCalls(rpcEventLoops, warmUp.roundCount, isCancelled);
-            try (NativeTableMemory memory = new NativeTableMemory()) {
-                ReportWarmUp.runSweeps(memory, SPARE_SWEEPS_PER_ROUND * warmUp.roundCount, isCancelled);
-            }
+            warmUp.runLongSweeps(isCancelled);
             CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
             AtomicLong compilationMillis = new AtomicLong(-1);
             Polling.waitUntil(Polling.NO_TIMEOUT, COMPILER_POLL_INTERVAL, "the JIT compiler", () -> {
@@ -105,10 +106,19 @@ final class ServerWarmUp {
                 LockSupport.parkNanos(CALL_WARM_UP_DELAY.toNanos());
             }
             runCalls(rpcEventLoops, roundCount, hasWritten);
+            if (IS_TRAINING_RUN) {
+                runLongSweeps(() -> false);
+            }
             if (isEnabled) {
                 server.getContext().getApplyLoop().execute(() -> timeline.recordMilestone(Milestone.WARMED_UP));
             }
         });
+    }
+
+    private void runLongSweeps(BooleanSupplier isCancelled) {
+        try (NativeTableMemory memory = new NativeTableMemory()) {
+            ReportWarmUp.runSweeps(memory, SPARE_SWEEPS_PER_ROUND * roundCount, isCancelled);
+        }
     }
 
     /** A failure costs only speed, so the server continues. */
