@@ -8,10 +8,11 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Shares one thread's time equally between flows, whatever their items cost (start-time fair queueing). The items of a
- * flow run in the order of their arrival. Not thread-safe.
+ * flow run in the order of its queue, by default that of their arrival. Not thread-safe.
  *
  * @param <K> identifies a flow
  */
@@ -28,12 +29,17 @@ public final class FairQueue<K, T> {
     private static final int MAX_IDLE_FLOW_COUNT = 1024;
 
     private static final class Flow<T> {
-        final Queue<T> items = new ArrayDeque<>();
+        final Queue<T> items;
         long virtualNanos;
         boolean backlogged;
+
+        Flow(Queue<T> items) {
+            this.items = items;
+        }
     }
 
     private final LongSupplier nanoClock;
+    private final Supplier<Queue<T>> queueFactory;
     private final Map<K, Flow<T>> flowsByKey = new HashMap<>();
     private final Queue<Flow<T>> backloggedFlows =
             new PriorityQueue<>(Comparator.comparingLong(flow -> flow.virtualNanos));
@@ -41,7 +47,13 @@ public final class FairQueue<K, T> {
     private long maxVirtualNanos;
 
     public FairQueue(LongSupplier nanoClock) {
+        this(nanoClock, ArrayDeque::new);
+    }
+
+    /** {@code queueFactory} creates the queue of each flow. */
+    public FairQueue(LongSupplier nanoClock, Supplier<Queue<T>> queueFactory) {
         this.nanoClock = nanoClock;
+        this.queueFactory = queueFactory;
     }
 
     /** Queues {@code item}. A running item may call this. */
@@ -49,7 +61,7 @@ public final class FairQueue<K, T> {
         if (flowsByKey.size() > 2 * backloggedFlows.size() + MAX_IDLE_FLOW_COUNT) {
             flowsByKey.values().removeIf(flow -> !flow.backlogged);
         }
-        Flow<T> flow = flowsByKey.computeIfAbsent(key, _ -> new Flow<>());
+        Flow<T> flow = flowsByKey.computeIfAbsent(key, _ -> new Flow<>(queueFactory.get()));
         flow.items.add(item);
         if (!flow.backlogged) {
             flow.backlogged = true;

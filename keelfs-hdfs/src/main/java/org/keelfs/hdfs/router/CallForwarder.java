@@ -2,6 +2,7 @@ package org.keelfs.hdfs.router;
 
 import static org.keelfs.hdfs.router.ServerSelector.NONE;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -123,6 +125,10 @@ final class CallForwarder {
             call.session.firstCallId = call.callId;
         }
         call.arrivalNanos = nanoClock.getAsLong();
+        if (call.kind == RoutedCall.Kind.CHANGE) {
+            call.dueNanos = call.session.backlogClock.estimateDueNanos(call.arrivalNanos);
+            call.ageMillis = computeAgeMillis(call, call.arrivalNanos);
+        }
         call.session.callsById.put(call.callId, call);
         callCount++;
         if (drainer.isAwaitingIdleClient(call.session, call.arrivalNanos)) {
@@ -320,7 +326,16 @@ final class CallForwarder {
 
     private void repeatCall(RoutedCall call) {
         heldCalls.remove(call);
+        if (call.kind == RoutedCall.Kind.CHANGE) {
+            long nowNanos = nanoClock.getAsLong();
+            call.session.backlogClock.recordResend(call.dueNanos, nowNanos);
+            call.ageMillis = computeAgeMillis(call, nowNanos);
+        }
         sendOrHold(call);
+    }
+
+    private static int computeAgeMillis(RoutedCall call, long nowNanos) {
+        return Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(nowNanos - call.dueNanos));
     }
 
     private void sendOrHold(RoutedCall call) {

@@ -39,6 +39,13 @@ final class RoutedCall {
     int retryCount;
 
     long arrivalNanos;
+
+    /** Of a change; see {@link BacklogClock}. */
+    long dueNanos;
+
+    /** Of a change, the time from {@link #dueNanos} to its last attempt. */
+    int ageMillis;
+
     /** See {@link ArrivalPositions}. */
     long arrivalPosition = NO_POSITION;
 

@@ -207,6 +207,7 @@ final class RouterThread implements CallForwarder.Servers {
         byte[] fields = RpcRequestHeaderProto.newBuilder()
                 .setRetryCount(call.attemptNumber)
                 .setStateId(stateId)
+                .setTraceInfo(StateIds.encodeAge(call.ageMillis))
                 .buildPartial()
                 .toByteArray();
         try {

@@ -32,6 +32,8 @@ final class Session {
     /** Tells this connection's calls from those of another client with the same client id. */
     final int connectionId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
 
+    final BacklogClock backlogClock = new BacklogClock();
+
     /** Set at the first call. */
     ClientProfile profile = ClientProfile.OTHER;
 

@@ -54,7 +54,7 @@ public final class RpcSettings {
             0,
             0,
             1024,
-            "The network threads of a metadata server's Hadoop RPC; 0 means a third of the processors.");
+            "The network threads of a metadata server's Hadoop RPC; 0 means a third of the processors, or half of them up to 4.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(
             TRUSTED_NETWORKS,
@@ -82,6 +82,8 @@ public final class RpcSettings {
 
     public static int getThreadCount(Configuration configuration, int processorCount) {
         int configuredCount = configuration.get(THREADS);
-        return configuredCount > 0 ? configuredCount : Math.ceilDiv(processorCount, 3);
+        return configuredCount > 0
+                ? configuredCount
+                : Math.max(Math.ceilDiv(processorCount, 3), Math.min(4, processorCount / 2));
     }
 }

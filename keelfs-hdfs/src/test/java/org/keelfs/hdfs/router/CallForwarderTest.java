@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +88,28 @@ class CallForwarderTest {
 
         assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 1, 2, 1);
         assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void givesTheChangesBehindAHeldOneAnAgeThatRunsOut() {
+        assertThat(holdChange(Duration.ofSeconds(3)).ageMillis).isEqualTo(3000);
+
+        List<Integer> ages = IntStream.range(2, 30)
+                .mapToObj(callId -> addCall(callId, 0, Kind.CHANGE).ageMillis)
+                .toList();
+
+        assertThat(ages).startsWith(2990, 2970, 2940).isSortedAccordingTo(Comparator.reverseOrder());
+        assertThat(ages.getLast()).isZero();
+    }
+
+    @Test
+    void givesNoAgeOnceAsMuchTimeHasPassedAsTheChangeWasHeld() {
+        holdChange(Duration.ofSeconds(3));
+        advanceTime(Duration.ofSeconds(2));
+        assertThat(addCall(2, 0, Kind.CHANGE).ageMillis).isEqualTo(4990);
+
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(addCall(3, 0, Kind.CHANGE).ageMillis).isZero();
     }
 
     @Test
@@ -430,6 +454,16 @@ class CallForwarderTest {
 
         assertThat(budget.openAccount("greedy").tryReserve(200)).isTrue();
         assertThat(session.account.tryReserve(1 << 20)).isTrue();
+    }
+
+    /** Returns a change that has waited for a restart of {@code duration}, and has been sent again. */
+    private RoutedCall holdChange(Duration duration) {
+        RoutedCall change = addCall(1, 0, Kind.CHANGE);
+        assertThat(change.ageMillis).isZero();
+        forwarder.updateServer(0, null);
+        advanceTime(duration);
+        announceActive(0, 2, SafeModePhase.OFF);
+        return change;
     }
 
     /** Adds a call on a connection of its own. */

@@ -9,12 +9,19 @@ package org.keelfs.metadata.api;
  * @param routerId identifies the address to which the client sent this attempt
  * @param arrivalPosition a position that the retry cache had reached before this attempt arrived at its router's machine, or
  *     {@link #NO_POSITION}
+ * @param ageMillis for how long the router estimates that a change had been due when it sent this attempt; it only orders a user's calls
  */
-public record CallOrigin(int requestHash, int connectionId, long sessionId, int routerId, long arrivalPosition) {
+public record CallOrigin(
+        int requestHash, int connectionId, long sessionId, int routerId, long arrivalPosition, int ageMillis) {
+    public static final int MAX_AGE_MILLIS = 60_000;
     public static final long NO_POSITION = -1;
     public static final CallOrigin UNKNOWN = new CallOrigin(0, 0, 0);
 
     public CallOrigin(int requestHash, int connectionId, long sessionId) {
         this(requestHash, connectionId, sessionId, 0, NO_POSITION);
+    }
+
+    public CallOrigin(int requestHash, int connectionId, long sessionId, int routerId, long arrivalPosition) {
+        this(requestHash, connectionId, sessionId, routerId, arrivalPosition, 0);
     }
 }

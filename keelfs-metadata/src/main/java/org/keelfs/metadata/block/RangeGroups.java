@@ -105,7 +105,8 @@ final class RangeGroups {
         for (int ordinal = 0; ordinal < remainders.size(); ordinal++) {
             if (remainders.getLong(ordinal) != 0) {
                 volumeIndexes.set(ordinal, REFUSED);
-                refuseWholeGroup((int) getField(ordinal, TAG), (int) getField(ordinal, SIZE), getField(ordinal, HASH_SUM));
+                refuseWholeGroup(
+                        (int) getField(ordinal, TAG), (int) getField(ordinal, SIZE), getField(ordinal, HASH_SUM));
             }
         }
     }
@@ -117,7 +118,8 @@ final class RangeGroups {
                 ordinal = findGroup(ordinal + 1, slot, volumeIndex)) {
             int tag = (int) getField(ordinal, TAG);
             chunks.getChunk(tag)
-                    .refuseGroup(GroupBuffer.getGroupIndex(tag), (int) getField(ordinal, SIZE), getField(ordinal, HASH_SUM));
+                    .refuseGroup(
+                            GroupBuffer.getGroupIndex(tag), (int) getField(ordinal, SIZE), getField(ordinal, HASH_SUM));
         }
         return getChunk(slot, volumeIndex);
     }

@@ -161,7 +161,8 @@ final class RangeUpdater {
         for (int index = 0; index < selectedCount; index++) {
             if (index % BATCH_SLOT_COUNT == 0) {
                 // A lock waits for every earlier load, so only these overlap.
-                prefetchedSum = map.prefetchSlots(selectedSlots, index, Math.min(index + BATCH_SLOT_COUNT, selectedCount));
+                prefetchedSum =
+                        map.prefetchSlots(selectedSlots, index, Math.min(index + BATCH_SLOT_COUNT, selectedCount));
             }
             int offset = selectedSlots[index] - firstSlot;
             coveredCount += attachSlot(offset, addedWords[offset & offsetMask]);

@@ -234,7 +234,8 @@ final class SweepScheduler implements AutoCloseable {
             }
             Duration silence = nodeShare >= SUFFICIENT_NODE_SHARE ? SHORT_SILENCE : SILENCE;
             return nowNanos - batch.lastArrivalNanos >= silence.toNanos()
-                    || Math.min(nowNanos - batch.firstArrivalNanos, nowNanos - loadedNanos) >= Math.max(MAX_DELAY.toNanos(), MAX_DELAY_NANOS_PER_SLOT * updater.getSlotCount());
+                    || Math.min(nowNanos - batch.firstArrivalNanos, nowNanos - loadedNanos)
+                            >= Math.max(MAX_DELAY.toNanos(), MAX_DELAY_NANOS_PER_SLOT * updater.getSlotCount());
         }
     }
 

@@ -14,7 +14,6 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.runtime.FairQueue;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -27,7 +26,7 @@ import org.keelfs.metadata.namespace.read.QueryResult;
  * Moves client calls to the apply thread, and there runs, holds or refuses each according to the server's role.
  *
  * <p>A client backs off after every refusal, so a server that may be about to become active holds calls instead. The
- * front end bounds the calls in flight, and so the queues. Users share the apply thread's time equally (I14).
+ * front end bounds the calls in flight, and so the queues. Users share the apply thread's time through a {@link CallQueue} (I14).
  *
  * <p>The apply thread is the bottleneck, and waking another thread costs it as much as an edit. So the queries that the
  * callers' threads have computed bypass it, and another thread hands out replies.
@@ -62,7 +61,7 @@ final class CallDispatcher implements ClientService {
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final AtomicInteger unencodedResultCount = new AtomicInteger();
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
-    private final FairQueue<String, QueuedCall<?>> callsByUser;
+    private final CallQueue<QueuedCall<?>> callsByUser;
     private boolean checkScheduled;
     private Route.@Nullable Hold scannedHold;
     private long nextScanNanos;
@@ -75,7 +74,7 @@ final class CallDispatcher implements ClientService {
         this.applyLoop = applyLoop;
         this.clock = clock;
         this.router = router;
-        callsByUser = new FairQueue<>(clock::nowNanos);
+        callsByUser = new CallQueue<>(clock::nowNanos);
     }
 
     @Override
@@ -117,11 +116,12 @@ final class CallDispatcher implements ClientService {
         for (HeldCall held = heldCalls.poll(); held != null; held = heldCalls.poll()) {
             // The callers' threads work through a backlog of queries in parallel, and within their memory limits.
             if (!held.call().tryResubmit()) {
-                callsByUser.add(held.call().context.user(), held.call());
+                enqueueCall(held.call(), held.arrivalNanos());
             }
         }
+        long nowNanos = clock.nowNanos();
         for (QueuedCall<?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
-            callsByUser.add(call.context.user(), call);
+            enqueueCall(call, nowNanos);
         }
         if (handler.deferWhileCongested(this::scheduleDrain)) {
             return;
@@ -129,6 +129,14 @@ final class CallDispatcher implements ClientService {
         callsByUser.runSlice(call -> call.runWith(handler));
         if (!callsByUser.isEmpty()) {
             scheduleDrain();
+        }
+    }
+
+    private void enqueueCall(QueuedCall<?> call, long arrivalNanos) {
+        if (call.request instanceof ClientRequest.Query) {
+            callsByUser.addQuery(call, call.context, arrivalNanos);
+        } else {
+            callsByUser.addChange(call, call.context, arrivalNanos);
         }
     }
 

@@ -53,18 +53,26 @@ class RangeUpdaterTest {
         }
         for (int volumeIndex = 0; volumeIndex < VOLUME_COUNT; volumeIndex++) {
             int volume = volumeIndex;
-            addChunk(volume, IntStream.range(0, BLOCK_COUNT)
-                    .filter(index -> IntList.of(volumesByBlock.get(index)).contains(volume)), SlotGroup.CAPACITY);
+            addChunk(
+                    volume,
+                    IntStream.range(0, BLOCK_COUNT)
+                            .filter(index ->
+                                    IntList.of(volumesByBlock.get(index)).contains(volume)),
+                    SlotGroup.CAPACITY);
         }
 
         sweepRanges(() -> {});
 
         for (int index = 0; index < BLOCK_COUNT; index++) {
-            assertThat(IntStream.of(locations.getCurrentNodes(blockIds[index])).sorted().toArray())
+            assertThat(IntStream.of(locations.getCurrentNodes(blockIds[index]))
+                            .sorted()
+                            .toArray())
                     .isEqualTo(volumesByBlock.get(index));
         }
         assertThat(locations.getCoveredBlockCount())
-                .isEqualTo(volumesByBlock.stream().filter(volumes -> volumes.length > 0).count());
+                .isEqualTo(volumesByBlock.stream()
+                        .filter(volumes -> volumes.length > 0)
+                        .count());
     }
 
     @Test
@@ -116,7 +124,8 @@ class RangeUpdaterTest {
         SlotGroup group = new SlotGroup();
         for (long blockId : blockIndexes.mapToLong(index -> blockIds[index]).toArray()) {
             if (group.size() == maxGroupSize
-                    || (group.size() > 0 && group.getSlots()[0] >>> RANGE_BITS != BlockId.getSlot(blockId) >>> RANGE_BITS)) {
+                    || (group.size() > 0
+                            && group.getSlots()[0] >>> RANGE_BITS != BlockId.getSlot(blockId) >>> RANGE_BITS)) {
                 group.encode(encoded);
                 group.clear();
             }
@@ -129,7 +138,8 @@ class RangeUpdaterTest {
     }
 
     private void sweepRanges(Runnable betweenSteps) {
-        RangeUpdater updater = new RangeUpdater(new ReplicaUpdater(blocks, locations), buffer, new ClaimedChunks(buffer));
+        RangeUpdater updater =
+                new RangeUpdater(new ReplicaUpdater(blocks, locations), buffer, new ClaimedChunks(buffer));
         for (int range : buffer.getRanges()) {
             updater.matchGroups(range);
             betweenSteps.run();
