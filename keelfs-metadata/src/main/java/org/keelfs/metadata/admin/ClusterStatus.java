@@ -162,7 +162,7 @@ public final class ClusterStatus {
     private void fillNodes(ServerStatus.Builder status, Roster roster, boolean includeNodes) {
         Map<String, AwaitedRack.Builder> racksByName = new TreeMap<>();
         for (RosterNode rosterNode : roster.getNodes()) {
-            StorageNodeStatus node = describeNode(roster, rosterNode);
+            StorageNodeStatus.Builder node = summarizeNode(roster, rosterNode);
             AwaitedRack.Builder rack = racksByName.computeIfAbsent(
                     node.getRack(), name -> AwaitedRack.newBuilder().setRack(name));
             rack.setNodeCount(rack.getNodeCount() + 1);
@@ -181,7 +181,7 @@ public final class ClusterStatus {
                         .setRemainingBytes(status.getRemainingBytes() + (leaving ? 0 : node.getRemainingBytes()));
             }
             if (includeNodes) {
-                status.addNodes(node);
+                status.addNodes(addNodeDetails(node, roster, rosterNode));
             }
         }
         status.setStorageNodeCount(roster.getNodeCount()).addAllRefusedStorageProcesses(liveness.getRefusals());
@@ -191,17 +191,28 @@ public final class ClusterStatus {
                 .forEach(status::addAwaitedRacks);
     }
 
-    private StorageNodeStatus describeNode(Roster roster, RosterNode node) {
-        boolean live = liveness.isResponsive(node.index());
+    /** Sets only the fields from which the cluster's totals follow. */
+    private StorageNodeStatus.Builder summarizeNode(Roster roster, RosterNode node) {
         boolean awaited = !accounting.isNodeAccounted(node.index()) || roster.hasVolume(node, RosterVolume::isAbsent);
         StorageNodeStatus.Builder status = StorageNodeStatus.newBuilder()
                 .setName(node.name())
                 .setRack(node.rack())
-                .setHost(node.address().host())
-                .setPort(node.address().port())
-                .setState(classifyNode(roster, node, live))
-                .setLive(live)
+                .setLive(liveness.isResponsive(node.index()))
                 .setAwaited(awaited);
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
+        if (heartbeat != null) {
+            status.setCapacityBytes(heartbeat.capacityBytes())
+                    .setUsedBytes(heartbeat.usedBytes())
+                    .addAllVolumeProblems(heartbeat.listVolumeProblems())
+                    .setRemainingBytes(heartbeat.availableBytes());
+        }
+        return status;
+    }
+
+    private StorageNodeStatus.Builder addNodeDetails(StorageNodeStatus.Builder status, Roster roster, RosterNode node) {
+        status.setHost(node.address().host())
+                .setPort(node.address().port())
+                .setState(classifyNode(roster, node, status.getLive()));
         NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
         Suspicion suspicion = health.findSuspicion(node.index());
         if (suspicion != null) {
@@ -210,15 +221,11 @@ public final class ClusterStatus {
         long lastContactNanos = heartbeat == null ? 0 : heartbeat.receivedNanos();
         status.setSilenceMillis(Math.max(0, liveness.getListeningNanos() - lastContactNanos) / 1_000_000);
         if (heartbeat != null) {
-            status.setCapacityBytes(heartbeat.capacityBytes())
-                    .setUsedBytes(heartbeat.usedBytes())
-                    .addAllVolumeProblems(heartbeat.listVolumeProblems())
-                    .setRemainingBytes(heartbeat.availableBytes())
-                    .setReplicaCount(heartbeat.message().getVolumesList().stream()
-                            .mapToLong(volume -> volume.getReplicaCount())
-                            .sum());
+            status.setReplicaCount(heartbeat.message().getVolumesList().stream()
+                    .mapToLong(volume -> volume.getReplicaCount())
+                    .sum());
         }
-        return status.build();
+        return status;
     }
 
     private StorageNodeStatus.State classifyNode(Roster roster, RosterNode node, boolean live) {

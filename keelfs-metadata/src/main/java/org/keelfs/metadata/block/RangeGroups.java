@@ -23,6 +23,8 @@ final class RangeGroups {
     /** The number of pages whose cache misses overlap. */
     private static final int BATCH_PAGE_COUNT = 8;
 
+    private static final int STAGED_ENTRY_COUNT = 256;
+
     /** The fields of each group in {@link #groupFields}. */
     private static final int TAG = 0;
 
@@ -48,6 +50,11 @@ final class RangeGroups {
     /** Each entry is one replica, as {@code group ordinal << bucketBits | offset in the bucket}. */
     private IntArrayList[] buckets = {};
 
+    /** Each bucket's latest entries. Single writes to the buckets would wait for each cache miss in turn. */
+    private int[] stagedEntries = {};
+
+    private int[] stagedCounts = {};
+
     private int bucketBits;
     private int firstSlot;
     private int slotCount;
@@ -67,6 +74,9 @@ final class RangeGroups {
         clearGroups();
         for (int start = 0; start < pageIndexes.size(); start += BATCH_PAGE_COUNT) {
             decodePages(pageIndexes, start, Math.min(BATCH_PAGE_COUNT, pageIndexes.size() - start));
+        }
+        for (int bucketIndex = 0; bucketIndex < buckets.length; bucketIndex++) {
+            flushStagedEntries(bucketIndex);
         }
     }
 
@@ -136,6 +146,8 @@ final class RangeGroups {
         if (buckets.length < getBucketCount()) {
             buckets = new IntArrayList[getBucketCount()];
             Arrays.setAll(buckets, _ -> new IntArrayList());
+            stagedEntries = new int[buckets.length * STAGED_ENTRY_COUNT];
+            stagedCounts = new int[buckets.length];
         }
         for (IntArrayList bucket : buckets) {
             bucket.clear();
@@ -204,8 +216,19 @@ final class RangeGroups {
         int shift = bucketBits;
         for (int index = 0; index < size; index++) {
             int offset = slots[index] - firstSlot;
-            buckets[offset >>> shift].add(ordinal << shift | (offset & ~(-1 << shift)));
+            int bucketIndex = offset >>> shift;
+            int stagedCount = stagedCounts[bucketIndex]++;
+            stagedEntries[bucketIndex * STAGED_ENTRY_COUNT + stagedCount] = ordinal << shift | (offset & ~(-1 << shift));
+            if (stagedCount == STAGED_ENTRY_COUNT - 1) {
+                flushStagedEntries(bucketIndex);
+            }
         }
+    }
+
+    private void flushStagedEntries(int bucketIndex) {
+        IntArrayList bucket = buckets[bucketIndex];
+        bucket.addElements(bucket.size(), stagedEntries, bucketIndex * STAGED_ENTRY_COUNT, stagedCounts[bucketIndex]);
+        stagedCounts[bucketIndex] = 0;
     }
 
     private void refuseWholeGroup(int tag, int size, long hashSum) {
