@@ -218,7 +218,8 @@ final class RangeGroups {
             int offset = slots[index] - firstSlot;
             int bucketIndex = offset >>> shift;
             int stagedCount = stagedCounts[bucketIndex]++;
-            stagedEntries[bucketIndex * STAGED_ENTRY_COUNT + stagedCount] = ordinal << shift | (offset & ~(-1 << shift));
+            stagedEntries[bucketIndex * STAGED_ENTRY_COUNT + stagedCount] =
+                    ordinal << shift | (offset & ~(-1 << shift));
             if (stagedCount == STAGED_ENTRY_COUNT - 1) {
                 flushStagedEntries(bucketIndex);
             }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.member.proto.Membership;
 import org.keelfs.core.net.Connection;
@@ -19,6 +18,7 @@ import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.report.proto.LogPosition;
+import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
@@ -26,16 +26,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers heartbeats on a port and threads that nothing else uses (I12). It needs no loaded state, so it can listen
- * from the start of the process. The threads do their I/O and handshakes in parallel, and decide under this object's monitor.
+ * Answers heartbeats on a port and a thread that nothing else uses (I12). It needs no loaded state, so it can listen
+ * from the start of the process.
  */
 public final class HeartbeatServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 40;
     private static final int MAX_NAME_LENGTH = 255;
-
-    /** All nodes reconnect to a starting server at once, and report only afterwards (journal/3504). */
-    private static final int MAX_THREAD_COUNT = 4;
 
     private record ReplyTemplate(HeartbeatReply reply, Announcement announcement) {}
 
@@ -47,7 +44,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private final NodeAdmission admission;
     private final Map<NodeAdmission.Claim, NodeAdmission.Refusal> refusalsByClaim;
     private final ForeignNodes foreignNodes;
-    private final List<EventLoop> eventLoops;
+    private final EventLoop eventLoop;
     private final Duration tickInterval;
     private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
 
@@ -60,7 +57,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private volatile boolean lacksQuorum;
     private volatile Supplier<Membership> membershipSource = Membership::getDefaultInstance;
     private Listener listener = () -> {};
-    private volatile boolean closed;
+    private Cancellable tickTimer = () -> {};
     private long lastTickNanos;
 
     public HeartbeatServer(NodeRuntime runtime, Roster roster, Liveness liveness) {
@@ -70,17 +67,15 @@ public final class HeartbeatServer implements AutoCloseable {
         refusalsByClaim = liveness.getRefusalsByClaim();
         admission = new NodeAdmission(runtime.getClock(), roster, liveness);
         foreignNodes = new ForeignNodes(roster);
-        eventLoops = IntStream.range(0, Math.clamp(runtime.getProcessorCount() / 2, 1, MAX_THREAD_COUNT))
-                .mapToObj(index -> runtime.getEventLoop("heartbeat-" + index))
-                .toList();
-        eventLoops.forEach(EventLoop::raisePriority);
+        eventLoop = runtime.getEventLoop("heartbeat");
+        eventLoop.raisePriority();
         tickInterval = liveness.getTimerPeriod().dividedBy(TICKS_PER_SILENCE_TIMEOUT);
     }
 
     public void listen(NodeAddress address) throws IOException {
         lastTickNanos = runtime.getClock().nowNanos();
-        listener = runtime.getNetwork().listen(address, ReportProtocols.HEARTBEAT, eventLoops, Handler::new);
-        scheduleTick(0);
+        listener = runtime.getNetwork().listen(address, ReportProtocols.HEARTBEAT, List.of(eventLoop), Handler::new);
+        tickTimer = eventLoop.scheduleRepeating(tickInterval, this::advanceListeningTime);
     }
 
     /** Refuses the nodes that do not support {@code version}. */
@@ -88,12 +83,12 @@ public final class HeartbeatServer implements AutoCloseable {
         featureVersion = version;
     }
 
-    /** Sets the source of the membership that replies announce. It runs on a heartbeat thread. */
+    /** Sets the source of the membership that replies announce. It runs on the heartbeat thread. */
     public void setMembershipSource(Supplier<Membership> source) {
         membershipSource = source;
     }
 
-    /** Sets the test, by node name, for a reply's {@code unreachable} field. It runs on a heartbeat thread. */
+    /** Sets the test, by node name, for a reply's {@code unreachable} field. It runs on the heartbeat thread. */
     public void setUnreachablePredicate(Predicate<String> predicate) {
         unreachablePredicate = predicate;
     }
@@ -119,7 +114,7 @@ public final class HeartbeatServer implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
+        tickTimer.cancel();
         listener.close();
     }
 
@@ -128,23 +123,13 @@ public final class HeartbeatServer implements AutoCloseable {
         replyTemplate = new ReplyTemplate(template, announcement);
     }
 
-    /** Sets what runs, on a heartbeat thread, when a heartbeat brings a new node, address or volume. */
+    /** Sets what runs, on the heartbeat thread, when a heartbeat brings a new node, address or volume. */
     void setRegistrationListener(Runnable newListener) {
         registrationListener = newListener;
     }
 
-    /** The threads take turns, so the listening time stands still while any of them does. */
-    private void scheduleTick(int loopIndex) {
-        eventLoops.get(loopIndex).schedule(tickInterval, () -> {
-            if (!closed) {
-                advanceListeningTime();
-                scheduleTick((loopIndex + 1) % eventLoops.size());
-            }
-        });
-    }
-
-    /** A tick that comes late means that a thread was not running, so it counts for two intervals at most. */
-    private synchronized void advanceListeningTime() {
+    /** A tick that comes late means that this thread was not running, so it counts for two intervals at most. */
+    private void advanceListeningTime() {
         long nowNanos = runtime.getClock().nowNanos();
         long listenedNanos = Math.clamp(nowNanos - lastTickNanos, 0, 2 * tickInterval.toNanos());
         lastTickNanos = nowNanos;
@@ -209,21 +194,6 @@ public final class HeartbeatServer implements AutoCloseable {
         @Override
         public void onMessage(Heartbeat heartbeat) {
             validateHeartbeat(heartbeat);
-            synchronized (HeartbeatServer.this) {
-                handleHeartbeat(heartbeat);
-            }
-        }
-
-        @Override
-        public void onClosed(String reason) {
-            synchronized (HeartbeatServer.this) {
-                admission.closeClaim(claim);
-                refusalsByClaim.remove(claim);
-                recordDisconnection();
-            }
-        }
-
-        private void handleHeartbeat(Heartbeat heartbeat) {
             foreignNodes.recordHeartbeat(heartbeat);
             String incompatibility = findIncompatibility(heartbeat);
             NodeAdmission.Refusal refusal = incompatibility != null
@@ -262,6 +232,13 @@ public final class HeartbeatServer implements AutoCloseable {
                 registrationListener.run();
             }
             lastHeartbeat = heartbeat;
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            admission.closeClaim(claim);
+            refusalsByClaim.remove(claim);
+            recordDisconnection();
         }
 
         private void refuseHeartbeat(Heartbeat heartbeat, NodeAdmission.Refusal refusal) {

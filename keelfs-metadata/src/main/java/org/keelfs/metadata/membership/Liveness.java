@@ -19,7 +19,7 @@ import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.metadata.proto.ServiceState;
 
 /**
- * What heartbeats say about each node. One heartbeat thread at a time writes, and any thread reads without a lock (I12).
+ * What heartbeats say about each node. The heartbeat thread writes, and any thread reads without a lock (I12).
  *
  * <p>Silence is measured in listening time, which stands still while this server is paused or not yet listening.
  */
@@ -104,7 +104,7 @@ public final class Liveness {
                 .count();
     }
 
-    /** Records a heartbeat. Called by one heartbeat thread at a time. */
+    /** Records a heartbeat. Called on the heartbeat thread. */
     public void recordHeartbeat(Heartbeat heartbeat) {
         heartbeatsByName.put(heartbeat.getNodeName(), NodeHeartbeat.of(heartbeat, listeningNanos, true));
         setResponsiveDeadline(

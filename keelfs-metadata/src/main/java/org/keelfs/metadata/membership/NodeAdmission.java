@@ -19,7 +19,7 @@ import org.keelfs.core.runtime.Clock;
  * Admits one process for each node name, address and volume id. Of two that claim the same one, the process that the
  * roster describes has priority, and then the older one. A claim lasts until its process is silent. A process at
  * another address than its node's pinned one waits for an operator, because it may run on an old copy of the volumes
- * of a node that is only silent (invariant I2). Used under the monitor of {@link HeartbeatServer}.
+ * of a node that is only silent (invariant I2). Used on the heartbeat thread only.
  */
 final class NodeAdmission {
     /**
