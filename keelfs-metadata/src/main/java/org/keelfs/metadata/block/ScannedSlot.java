@@ -1,7 +1,7 @@
 package org.keelfs.metadata.block;
 
 /**
- * A cursor for a pass over the whole block table, which reads the common block in a few nanoseconds (journal/3503). It takes no lock,
+ * A cursor for a pass over the whole block table, which reads the common block in a few nanoseconds (journal/3502). It takes no lock,
  * so the fields of a block that changes meanwhile can disagree. Used by one thread.
  */
 public final class ScannedSlot {

@@ -19,8 +19,12 @@ public final class ForeignNodes {
     }
 
     public int getCount() {
-        namespaceIdsByName.values().removeIf(namespaceId -> namespaceId == roster.getNamespaceId());
-        return roster.getNamespaceId() == 0 ? 0 : namespaceIdsByName.size();
+        long ownNamespaceId = roster.getNamespaceId();
+        if (ownNamespaceId == 0) {
+            return 0;
+        }
+        namespaceIdsByName.values().removeIf(namespaceId -> namespaceId == ownNamespaceId);
+        return namespaceIdsByName.size();
     }
 
     void recordHeartbeat(Heartbeat heartbeat) {

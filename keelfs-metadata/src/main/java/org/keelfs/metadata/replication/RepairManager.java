@@ -45,11 +45,11 @@ public final class RepairManager implements AutoCloseable {
 
     /**
      * A scan takes a quarter of the processors, so the first one after a promotion or safe mode waits for the clients'
-     * backlog to drain: this long for each slot, because a small table's scan is over at once, and 3 s at most.
+     * backlog to drain: this long for each slot, because a small table's scan is over at once, and 5 s at most.
      */
     private static final long FIRST_SCAN_DELAY_NANOS_PER_SLOT = 300;
 
-    private static final long MAX_FIRST_SCAN_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long MAX_FIRST_SCAN_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** A copy creates a file and syncs it, which takes as long as this many bytes would. */
     private static final long MIN_CHARGED_BYTES = 256 << 10;
