@@ -23,14 +23,8 @@ final class RepairQueue implements AutoCloseable {
 
     private static final Duration SLICE_DELAY = Duration.ofMillis(1);
 
-    /**
-     * Follows a slice that found few nodes busy. The loop polls its sockets and runs the waiting calls before any timer, so a longer
-     * delay would only leave it idle (journal/3570).
-     */
-    private static final Duration BACKLOG_SLICE_DELAY = Duration.ZERO;
-
-    /** A slice found few nodes busy if it handled at least this many blocks for each busy one. */
-    private static final int MIN_HANDLED_PER_BUSY_BLOCK = 4;
+    /** Follows a slice that found no node busy. It lets the loop poll its sockets and run the calls that are waiting. */
+    private static final Duration BACKLOG_SLICE_DELAY = Duration.ofNanos(400_000);
 
     /** Follows a slice in which most blocks found their nodes busy, so that the windows are nearly full. */
     private static final Duration BUSY_SLICE_DELAY = Duration.ofMillis(5);
@@ -213,7 +207,7 @@ final class RepairQueue implements AutoCloseable {
         sliceScheduled = false;
         if (handledCount > 0 || hasUnvisitedBlocks) {
             scheduleSlice(
-                    handledCount >= MIN_HANDLED_PER_BUSY_BLOCK * totalBusyCount
+                    totalBusyCount == 0
                             ? BACKLOG_SLICE_DELAY
                             : handledCount >= totalBusyCount ? SLICE_DELAY : BUSY_SLICE_DELAY);
         }
