@@ -72,7 +72,16 @@ public record LiveOpenBlockOperations(
 
     private boolean areReportedOrLost(int[] nodeIndexes) {
         return Arrays.stream(nodeIndexes).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
-                && Arrays.stream(nodeIndexes).noneMatch(accounting::isPossibleHolder);
+                && Arrays.stream(nodeIndexes)
+                        .noneMatch(node -> accounting.isPossibleHolder(node) || isFullReportPending(node));
+    }
+
+    /** Returns whether a working volume's report stream has broken, so that the map can lack its latest replicas. */
+    private boolean isFullReportPending(int nodeIndex) {
+        return roster.hasVolume(
+                roster.getNode(nodeIndex),
+                volume -> accounting.getReportState(volume.index()) == VolumeAccounting.ReportState.INTERRUPTED
+                        && liveness.hasWorkingVolume(volume));
     }
 
     @Override
