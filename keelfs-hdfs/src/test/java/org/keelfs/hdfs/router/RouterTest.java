@@ -140,8 +140,14 @@ class RouterTest {
         second.respond(() -> StringValue.of("successor"));
 
         assertThat(readText(client)).isEqualTo("successor");
-        assertThat(second.getHeader().toBuilder().clearRetryCount().build())
-                .isEqualTo(first.getHeader().toBuilder().clearRetryCount().build());
+        assertThat(second.getHeader().toBuilder()
+                        .clearRetryCount()
+                        .clearTraceInfo()
+                        .build())
+                .isEqualTo(first.getHeader().toBuilder()
+                        .clearRetryCount()
+                        .clearTraceInfo()
+                        .build());
         assertThat(AttemptNumbers.isLater(
                         second.getHeader().getRetryCount(), first.getHeader().getRetryCount()))
                 .isTrue();

@@ -295,13 +295,13 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A range sweep attaches replicas to a row that has changed",
                     "metadata.block.RangeUpdater",
-                    "rows.computeHash(firstSlot + offset) == hashesAndWords[2 * offset]",
+                    "rows.computeHash(firstSlot + offset) == rowHashes[offset]",
                     "true"),
             new PlantedBug(
                     "A range sweep undoes a later change",
-                    "metadata.block.RangeUpdater",
-                    "!chunk.hasChangeBetween(slots[0], slots[size - 1])",
-                    "true"),
+                    "metadata.block.RangeGroups",
+                    "chunks.hasChangeBetween(tag, slots[0], slots[size - 1])",
+                    "false"),
             new PlantedBug(
                     "Changes are applied during a range sweep",
                     "metadata.report.NodeReportStream",
