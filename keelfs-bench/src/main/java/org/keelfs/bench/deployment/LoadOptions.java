@@ -113,7 +113,8 @@ public final class LoadOptions {
                         .toList(),
                 clientCount,
                 Math.clamp(hadoopClientCount, 1, clientCount),
-                checksLocations);
+                checksLocations,
+                false);
     }
 
     /** Raises the rate in steps, so that cold JVMs build no backlog, and leaves the load running at the full rate. */

@@ -38,7 +38,8 @@ abstract class DistributedCommand implements Callable<Integer> {
             paramLabel = "HOST",
             split = ",",
             required = true,
-            description = "The machines that run 'fleet', in the same order in every command.")
+            description =
+                    "The machines that run 'fleet', in the same order in every command. Each entry gets at least one process, so 20 entries give each rack its own.")
     private List<String> hostNames;
 
     @Option(
@@ -85,13 +86,14 @@ abstract class DistributedCommand implements Callable<Integer> {
         }
     }
 
-    final FleetSpec createFleetSpec(Map<String, String> settings) throws IOException {
+    final FleetSpec createFleetSpec(Map<String, String> settings, @Nullable String stateDirectory) throws IOException {
         return new FleetSpec(
                 options.getDatasetSpec(),
                 KeelfsDeployment.prepareDataset(options).toString(),
                 firstPort,
                 Map.copyOf(settings),
-                List.copyOf(hostNames));
+                List.copyOf(hostNames),
+                stateDirectory);
     }
 
     /** Prints a sample at each multiple of {@code interval} in Unix time, so that the lines of all machines align. */

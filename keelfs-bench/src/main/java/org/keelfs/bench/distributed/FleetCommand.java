@@ -2,6 +2,7 @@ package org.keelfs.bench.distributed;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -9,10 +10,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.OrderCounts;
-import org.keelfs.bench.fleet.StorageFleet;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.process.ChildGroup;
 import org.keelfs.bench.profile.Trace;
@@ -60,12 +61,22 @@ public final class FleetCommand extends DistributedCommand {
             description = "The length of each measured interval. Default: ${DEFAULT-VALUE}.")
     private int intervalSeconds;
 
+    @Option(
+            names = "--state-dir",
+            paramLabel = "DIR",
+            description = "Syncs the nodes' changes to this directory, so that they outlive a kill or a power loss.")
+    private @Nullable Path stateDirectory;
+
     @Override
     void runPart(Path runDirectory, Results results) throws IOException {
         if (intervalSeconds < 1) {
             throw new ConfigurationException("--interval must be positive, got " + intervalSeconds);
         }
-        FleetSpec spec = createFleetSpec(cluster.loadConfiguration().getEntries());
+        FleetSpec spec = createFleetSpec(
+                cluster.loadConfiguration().getEntries(),
+                stateDirectory == null
+                        ? null
+                        : Files.createDirectories(stateDirectory).toString());
         List<List<Integer>> nodesByHost = selectNodes(spec);
         try (ChildGroup<KeelfsStorageHost> hosts = new ChildGroup<>(
                 KeelfsStorageHost.class,
@@ -88,7 +99,7 @@ public final class FleetCommand extends DistributedCommand {
     /** Returns the node indexes of each storage host on this machine. */
     private List<List<Integer>> selectNodes(FleetSpec spec) {
         int nodeCount = spec.dataset().nodeCount();
-        int hostCount = StorageFleet.getHostCount(nodeCount);
+        int hostCount = spec.getHostCount();
         List<List<Integer>> nodesByHost = IntStream.range(0, hostCount)
                 .filter(host -> spec.getHostName(host).equals(hostName))
                 .mapToObj(host -> IntStream.iterate(host, node -> node < nodeCount, node -> node + hostCount)

@@ -29,6 +29,7 @@ public final class LoadCommand extends DistributedCommand {
             double p50Millis,
             double p99Millis,
             double writeSeconds,
+            double hadoopWriteSeconds,
             double readSeconds,
             long failureCount,
             long wrongAnswerCount) {}
@@ -45,6 +46,12 @@ public final class LoadCommand extends DistributedCommand {
                     "The directory of the cluster's core-site.xml and hdfs-site.xml. Several, one for each local router, share the clients.")
     private List<Path> configurationDirectories;
 
+    @Option(
+            names = "--absent-nodes",
+            description =
+                    "For faults of storage nodes: opens no file of replication 1, waits for unreported blocks, and accepts the locations of repair copies.")
+    private boolean expectsAbsentNodes;
+
     @Override
     void runPart(Path runDirectory, Results results) throws IOException {
         List<Map<String, String>> machineSettings = new ArrayList<>();
@@ -53,7 +60,9 @@ public final class LoadCommand extends DistributedCommand {
         }
         // Concurrent and successive loads on one cluster need distinct paths.
         String name = UUID.randomUUID().toString().substring(0, 8);
-        LoadSpec spec = loadOptions.createSpec(name, createFleetSpec(Map.of()), machineSettings, true);
+        LoadSpec spec = loadOptions
+                .createSpec(name, createFleetSpec(Map.of(), null), machineSettings, !expectsAbsentNodes)
+                .withAbsentNodes(expectsAbsentNodes);
         try (Load load = Load.startHadoopClients(spec, runDirectory)) {
             loadOptions.warmUp(load, results);
             printSamples(loadOptions.getInterval(), () -> takeSample(load, results));
@@ -74,6 +83,7 @@ public final class LoadCommand extends DistributedCommand {
                 summary.getLatencyMillis(50),
                 summary.getLatencyMillis(99),
                 Results.round(summary.getWriteOutageSeconds()),
+                Results.round(load.getHadoopWriteOutageSeconds()),
                 Results.round(summary.getReadOutageSeconds()),
                 summary.failureCount(),
                 summary.wrongAnswerCount());

@@ -29,6 +29,11 @@ final class AnswerChecker {
         return dataset;
     }
 
+    /** Returns whether a block without a location may be unreported. A stream then opens its file again, which waits. */
+    boolean expectsAbsentNodes() {
+        return spec.expectsAbsentNodes();
+    }
+
     void checkStatus(int file, long length, int replication, long modificationTimeMillis) {
         checkEqual("file length", dataset.getFileLength(file), length);
         checkEqual("replication", dataset.getReplication(file), replication);

@@ -85,6 +85,10 @@ final class HadoopClient {
     private List<LocatedBlock> awaitLocations(String path, List<LocatedBlock> openedBlocks) throws IOException {
         List<LocatedBlock> blocks = openedBlocks;
         while (true) {
+            if (checker.expectsAbsentNodes() && blocks.stream().anyMatch(block -> block.getLocations().length == 0)) {
+                blocks = client.getLocatedBlocks(path, 0).getLocatedBlocks();
+                continue;
+            }
             Optional<LocatedBlock> unreported = blocks.stream()
                     .filter(block -> Arrays.stream(block.getLocations())
                             .anyMatch(location -> location.getIpcPort() == NodeLocation.PLACEHOLDER_RPC_PORT))

@@ -45,7 +45,7 @@ public final class HadoopGenerator implements LoadGenerator {
             clientFiles.add(files);
             SplittableRandom random = new SplittableRandom(seeds.getLong(clientIndex));
             for (boolean makesChanges : new boolean[] {false, true}) {
-                Workload workload = new Workload(checker.getDataset(), random.split(), spec.sparesLargeDirectory());
+                Workload workload = new Workload(checker.getDataset(), random.split(), spec);
                 clientThreads.add(new ClientThread(clientIndex, client, files, workload, makesChanges));
             }
         }

@@ -4,6 +4,7 @@ import static org.keelfs.bench.load.WrongAnswerException.checkEqual;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
@@ -30,6 +32,7 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Mkdirs
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename2RequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetPermissionRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CryptoProtocolVersionProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
@@ -182,6 +185,7 @@ final class LightClient {
         private OperationKind kind;
         private long callDueNanos;
         private int recordedCallCount;
+        private int abandonedBlockCount;
         private Step step = _ -> true;
         private @Nullable ChangedFile borrowedFile;
 
@@ -370,16 +374,17 @@ final class LightClient {
                     .addCryptoProtocolVersion(CryptoProtocolVersionProto.ENCRYPTION_ZONES)
                     .build();
             sendCall("create", request, input -> {
-                addBlock(change, CreateResponseProto.parseFrom(input).getFs().getFileId());
+                addBlock(change, CreateResponseProto.parseFrom(input).getFs().getFileId(), List.of());
                 return false;
             });
         }
 
-        private void addBlock(Change change, long fileId) {
+        private void addBlock(Change change, long fileId, List<DatanodeInfoProto> excludedNodes) {
             AddBlockRequestProto request = AddBlockRequestProto.newBuilder()
                     .setSrc(change.result().path())
                     .setClientName(clientName)
                     .setFileId(fileId)
+                    .addAllExcludeNodes(excludedNodes)
                     .build();
             sendCall("addBlock", request, input -> {
                 LocatedBlockProto located =
@@ -402,7 +407,35 @@ final class LightClient {
                 step = _ -> {
                     throw new IOException("a response arrived while no call was outstanding");
                 };
-                var _ = CompletableFuture.allOf(acknowledgements).thenRun(() -> completeFile(change, fileId, block));
+                var _ = CompletableFuture.allOf(acknowledgements).whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        completeFile(change, fileId, block);
+                        return;
+                    }
+                    List<DatanodeInfoProto> failedNodes = new ArrayList<>(excludedNodes);
+                    for (int index = 0; index < acknowledgements.length; index++) {
+                        if (acknowledgements[index].isCompletedExceptionally()) {
+                            failedNodes.add(located.getLocs(index));
+                        }
+                    }
+                    replaceBlock(change, fileId, located.getB(), failedNodes);
+                });
+                return false;
+            });
+        }
+
+        /** Does what the Hadoop client does when the setup of a pipeline fails. */
+        private void replaceBlock(
+                Change change, long fileId, ExtendedBlockProto block, List<DatanodeInfoProto> excludedNodes) {
+            AbandonBlockRequestProto request = AbandonBlockRequestProto.newBuilder()
+                    .setB(block)
+                    .setSrc(change.result().path())
+                    .setHolder(clientName)
+                    .setFileId(fileId)
+                    .build();
+            sendCall("abandonBlock", request, _ -> {
+                abandonedBlockCount++;
+                addBlock(change, fileId, excludedNodes);
                 return false;
             });
         }
@@ -416,7 +449,7 @@ final class LightClient {
                     .build();
             sendCall("complete", request, input -> {
                 if (CompleteResponseProto.parseFrom(input).getResult()) {
-                    checkEqual("calls recorded before complete", 2, recordedCallCount);
+                    checkEqual("calls recorded before complete", 2 + 2 * abandonedBlockCount, recordedCallCount);
                     // A light client writes no bytes, and the generated contents of a block depend on its id.
                     Entry file = new Entry(
                             change.result().path(),

@@ -56,7 +56,7 @@ public final class LightGenerator implements LoadGenerator {
                     RetryPolicy.fromSettings(spec.clientSettings()),
                     spec.hadoopClientCount() > 0 ? 1 : MAX_CONCURRENCY,
                     checker,
-                    new Workload(checker.getDataset(), random.split(), spec.sparesLargeDirectory()),
+                    new Workload(checker.getDataset(), random.split(), spec),
                     new LoadRecorder("light-clients"),
                     new ArrayDeque<>(),
                     new ReplicaInjector(eventLoop, spec.fleet())));

@@ -12,6 +12,7 @@ import org.keelfs.bench.fleet.FleetSpec;
  * @param machineSettings the Hadoop configuration of each client machine; they differ only in a local router's address
  * @param hadoopClientCount how many of the clients are unmodified Hadoop clients; the others are light clients
  * @param checksLocations whether a replica elsewhere than the dataset placed it is a violation
+ * @param expectsAbsentNodes whether storage nodes fail, so that clients open no file of replication 1, and wait for unreported blocks
  */
 public record LoadSpec(
         String name,
@@ -19,7 +20,8 @@ public record LoadSpec(
         List<Map<String, String>> machineSettings,
         int clientCount,
         int hadoopClientCount,
-        boolean checksLocations)
+        boolean checksLocations,
+        boolean expectsAbsentNodes)
         implements Serializable {
     Map<String, String> clientSettings() {
         return machineSettings.getFirst();
@@ -31,7 +33,12 @@ public record LoadSpec(
 
     /** Returns a copy whose clients are spread evenly over machines with {@code newSettings}. */
     public LoadSpec withMachineSettings(List<Map<String, String>> newSettings) {
-        return new LoadSpec(name, fleet, newSettings, clientCount, hadoopClientCount, checksLocations);
+        return new LoadSpec(
+                name, fleet, newSettings, clientCount, hadoopClientCount, checksLocations, expectsAbsentNodes);
+    }
+
+    public LoadSpec withAbsentNodes(boolean expected) {
+        return new LoadSpec(name, fleet, machineSettings, clientCount, hadoopClientCount, checksLocations, expected);
     }
 
     /** A load of light clients alone leaves the largest directory out, so that a benchmark can delete it meanwhile. */
@@ -40,7 +47,7 @@ public record LoadSpec(
     }
 
     LoadSpec withoutHadoopClients() {
-        return new LoadSpec(name, fleet, machineSettings, clientCount, 0, checksLocations);
+        return new LoadSpec(name, fleet, machineSettings, clientCount, 0, checksLocations, expectsAbsentNodes);
     }
 
     /** Returns a copy with at most {@code maxClientCount} clients. */
@@ -51,6 +58,7 @@ public record LoadSpec(
                 machineSettings,
                 Math.min(clientCount, maxClientCount),
                 Math.min(hadoopClientCount, maxClientCount),
-                checksLocations);
+                checksLocations,
+                expectsAbsentNodes);
     }
 }

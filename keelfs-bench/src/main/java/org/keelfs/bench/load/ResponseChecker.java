@@ -32,14 +32,17 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
                 checker.getDataset().getFileLength(file),
                 readInteger(LocatedBlocksProto.FILELENGTH_FIELD_NUMBER));
         int position = firstPosition;
+        boolean hasBlock = false;
         for (; findField(LocatedBlocksProto.BLOCKS_FIELD_NUMBER); position++) {
+            hasBlock = true;
             int outerLimit = input.pushLimit(input.readRawVarint32());
             if (!checkBlock(file, position, firstPosition > 0)) {
                 break;
             }
             leaveMessage(outerLimit);
         }
-        checkEqual("presence of a block", true, position > firstPosition);
+        boolean unreported = checker.expectsAbsentNodes() && hasBlock;
+        checkEqual("presence of a block", true, position > firstPosition || unreported);
         return position;
     }
 
@@ -84,7 +87,7 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
             leaveMessage(nodeLimit);
             leaveMessage(outerLimit);
         }
-        if (locationCount == 0 && isLaterReply) {
+        if (locationCount == 0 && (isLaterReply || checker.expectsAbsentNodes())) {
             return false;
         }
         checker.checkBlock(file, position, blockId, generationStamp, length, locationCount);

@@ -25,9 +25,12 @@ final class Workload {
     private final int directoryCount;
     private final int fileCount;
     private final int unlistedDirectory;
+    private final int minReplication;
 
-    /** With {@code sparesLargeDirectory}, it never draws the dataset's last directory or its files, nor lists its parent. */
-    Workload(Dataset dataset, RandomGenerator random, boolean sparesLargeDirectory) {
+    /** With {@link LoadSpec#sparesLargeDirectory}, it never draws the dataset's last directory or its files, nor lists its parent. */
+    Workload(Dataset dataset, RandomGenerator random, LoadSpec spec) {
+        boolean sparesLargeDirectory = spec.sparesLargeDirectory();
+        minReplication = spec.expectsAbsentNodes() ? 2 : 1;
         this.dataset = dataset;
         this.random = random;
         firstDirectory = dataset.getDirectories().getFirstFileDirectory();
@@ -53,10 +56,11 @@ final class Workload {
     int drawFile() {
         int rank = fileRanks.sample();
         int largeFileNumber = rank / LARGE_FILE_RANK_SPACING;
-        return rank % LARGE_FILE_RANK_SPACING == 0
+        int file = rank % LARGE_FILE_RANK_SPACING == 0
                         && largeFileNumber <= dataset.getSpec().getLargeFileCount()
                 ? dataset.getLargeFile(largeFileNumber - 1)
                 : permuteRank(rank, 0, fileCount);
+        return dataset.getReplication(file) < minReplication ? drawFile() : file;
     }
 
     int drawLargeFile() {

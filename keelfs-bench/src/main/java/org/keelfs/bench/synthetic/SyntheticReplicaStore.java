@@ -4,13 +4,17 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
+import org.keelfs.bench.dataset.GeneratedContents;
 import org.keelfs.bench.dataset.InventoryFile;
 import org.keelfs.bench.fleet.OrderCounts;
 import org.keelfs.storage.replica.ChecksumFormat;
@@ -46,6 +50,7 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     private long changeNumber;
     private int nextVolumeIndex;
     private byte[] nodeState = new byte[0];
+    private @Nullable ChangeLog changeLog;
 
     public SyntheticReplicaStore(InventoryFile inventory, int nodeIndex) {
         for (int volumeIndex = 0; volumeIndex < DatasetSpec.VOLUMES_PER_NODE; volumeIndex++) {
@@ -56,6 +61,11 @@ public final class SyntheticReplicaStore implements ReplicaStore {
 
     public static long getVolumeId(int nodeIndex, int volumeIndex) {
         return 1 + (long) nodeIndex * DatasetSpec.VOLUMES_PER_NODE + volumeIndex;
+    }
+
+    /** Applies the changes in {@code file}, and appends all later ones to it. Call it before the node starts. */
+    synchronized void openChangeLog(Path file) throws IOException {
+        changeLog = new ChangeLog(file, this::replayRecord);
     }
 
     /** Discards what a process would: listeners, change numbers, writers and fences. */
@@ -183,16 +193,13 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     }
 
     @Override
-    public synchronized void deleteReplica(long blockId, long generationStamp) throws ReplicaException {
-        if (volumes.stream().anyMatch(volume -> volume.isDatasetBlock(blockId))) {
-            datasetDeleteCount++;
-        } else {
-            deletedWrittenBlockIds.add(blockId);
-        }
-        int volumeIndex = getExactReplica(blockId, generationStamp).volumeIndex();
-        dataByBlockId.remove(blockId);
-        writersByBlockId.remove(blockId);
-        applyChange(volumeIndex, blockId, null);
+    public void deleteReplica(long blockId, long generationStamp) throws ReplicaException {
+        removeReplica(blockId, generationStamp, false);
+    }
+
+    @Override
+    public void deleteReplicaDurably(long blockId, long generationStamp) throws ReplicaException {
+        removeReplica(blockId, generationStamp, true);
     }
 
     @Override
@@ -210,7 +217,71 @@ public final class SyntheticReplicaStore implements ReplicaStore {
 
     @Override
     public synchronized void saveNodeState(byte[] state) {
+        if (changeLog != null) {
+            changeLog.appendRecord(true, "state", HexFormat.of().formatHex(state));
+        }
         nodeState = state.clone();
+    }
+
+    private synchronized void removeReplica(long blockId, long generationStamp, boolean syncs) throws ReplicaException {
+        countDeletion(blockId);
+        int volumeIndex = getExactReplica(blockId, generationStamp).volumeIndex();
+        if (changeLog != null) {
+            changeLog.appendRecord(syncs, "delete", blockId, volumeIndex);
+        }
+        dataByBlockId.remove(blockId);
+        writersByBlockId.remove(blockId);
+        applyChange(volumeIndex, blockId, null);
+    }
+
+    private void countDeletion(long blockId) {
+        if (volumes.stream().anyMatch(volume -> volume.isDatasetBlock(blockId))) {
+            datasetDeleteCount++;
+        } else {
+            deletedWrittenBlockIds.add(blockId);
+        }
+    }
+
+    /** Saves {@code replica} with its current bytes before they are reported. As in a real store, creating one takes no sync. */
+    private void saveReplica(Replica replica) {
+        if (changeLog != null) {
+            ReplicaData data = getData(replica);
+            changeLog.appendRecord(
+                    data.length() > 0 || replica.state() != ReplicaState.OPEN,
+                    "replica",
+                    replica.blockId(),
+                    replica.volumeIndex(),
+                    replica.generationStamp(),
+                    replica.state(),
+                    data.length(),
+                    data.generated().key(),
+                    data.stored() == null ? "" : HexFormat.of().formatHex(data.stored()));
+        }
+    }
+
+    private void replayRecord(String[] fields) {
+        if (fields[0].equals("state")) {
+            nodeState = HexFormat.of().parseHex(fields[1]);
+            return;
+        }
+        long blockId = Long.parseLong(fields[1]);
+        int volumeIndex = Integer.parseInt(fields[2]);
+        Replica replica = null;
+        if (fields[0].equals("delete")) {
+            countDeletion(blockId);
+            dataByBlockId.remove(blockId);
+        } else {
+            long length = Long.parseLong(fields[5]);
+            replica = new Replica(
+                    blockId, Long.parseLong(fields[3]), length, ReplicaState.valueOf(fields[4]), volumeIndex);
+            dataByBlockId.put(
+                    blockId,
+                    new ReplicaData(
+                            new GeneratedContents(Long.parseLong(fields[6])),
+                            length,
+                            fields[7].isEmpty() ? null : HexFormat.of().parseHex(fields[7])));
+        }
+        volumes.get(volumeIndex).setReplica(blockId, replica);
     }
 
     private Replica finalizePrefix(Replica source, long length, long blockId, long stamp) throws ReplicaException {
@@ -260,6 +331,7 @@ public final class SyntheticReplicaStore implements ReplicaStore {
                 ? existing.volumeIndex()
                 : chosenVolumesByBlockId.getOrDefault(blockId, nextVolumeIndex++ % volumes.size());
         Replica replica = new Replica(blockId, generationStamp, length, state, volumeIndex);
+        saveReplica(replica);
         applyChange(volumeIndex, blockId, replica);
         return replica;
     }
@@ -324,6 +396,7 @@ public final class SyntheticReplicaStore implements ReplicaStore {
                     publish();
                 }
                 checkNotFenced();
+                saveReplica(getReplica(blockId, 0));
             }
         }
 

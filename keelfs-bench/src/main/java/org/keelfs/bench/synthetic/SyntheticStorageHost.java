@@ -17,7 +17,6 @@ import org.keelfs.bench.dataset.InventoryFile;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.OrderCounts;
 import org.keelfs.bench.fleet.ReplicaInjector;
-import org.keelfs.bench.fleet.StorageFleet;
 import org.keelfs.bench.profile.ReportTracer;
 import org.keelfs.bench.profile.Trace;
 import org.keelfs.core.config.ClusterSecret;
@@ -66,6 +65,11 @@ public final class SyntheticStorageHost implements KeelfsStorageHost {
         nodeIndexes.parallelStream()
                 .forEach(index ->
                         nodesByIndex.put(index, new Node(shared, index, new SyntheticReplicaStore(inventory, index))));
+        if (spec.stateDirectory() != null) {
+            for (int index : nodeIndexes) {
+                getNode(index).store.openChangeLog(Path.of(spec.stateDirectory(), FleetSpec.getNodeName(index)));
+            }
+        }
         ReplicaInjector.listen(spec, nodeIndexes.getFirst(), this::putReplica);
     }
 
@@ -138,9 +142,8 @@ public final class SyntheticStorageHost implements KeelfsStorageHost {
             }
             FleetSpec spec = shared.spec();
             NodeAddress address = new NodeAddress(spec.getHostName(index), FleetSpec.getPort(spec.firstPort(), index));
-            int loopIndex = index / StorageFleet.getHostCount(spec.dataset().nodeCount()) % CONTROL_LOOP_COUNT;
-            String process = Trace.MACHINE + "/storage-host-"
-                    + index % StorageFleet.getHostCount(spec.dataset().nodeCount());
+            int loopIndex = index / spec.getHostCount() % CONTROL_LOOP_COUNT;
+            String process = Trace.MACHINE + "/storage-host-" + index % spec.getHostCount();
             ReportTracer network = new ReportTracer(
                     shared.runtime().getNetwork(), FleetSpec.getNodeName(index), process, events::offer);
             StorageNode controlPlane = StorageNode.start(

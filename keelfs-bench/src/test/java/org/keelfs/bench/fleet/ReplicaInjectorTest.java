@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.cli.cluster.PortRange;
@@ -29,7 +30,7 @@ class ReplicaInjectorTest {
             CompletableFuture<List<Long>> heldAtAcknowledgement = eventLoop
                     .submit(() -> injector.addReplica(0, 7, 1, 100).thenApply(_ -> List.copyOf(heldBlockIds)))
                     .get();
-            eventLoop.execute(injector::flush);
+            var _ = eventLoop.scheduleWithFixedDelay(injector::flush, 0, 1, TimeUnit.MILLISECONDS);
 
             assertThat(heldAtAcknowledgement)
                     .succeedsWithin(Duration.ofMinutes(1))
