@@ -195,6 +195,9 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [3101](3101-how-to-recognize-a-superseded-directory.md) How to recognize a superseded directory
 - [3223](3223-one-identity-for-contents.md) One identity for a file's contents
 - [3350](3350-work-is-charged-by-rows.md) Work is charged by row accesses
+- [3501](3501-less-work-for-the-compilers.md) Less work for the compilers
+- [3502](3502-a-sweep-and-a-scan-in-the-cache.md) A sweep and a scan in the processor's cache
+- [3505](3505-the-oldest-change-first.md) The oldest change first
 
 ## Measurements and reviews
 
@@ -265,3 +268,7 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [2780](2780-final-figures-at-full-scale.md) Commit 9b803cfb against the released version 3 at full scale
 - [2790](2790-the-final-check.md) The final check of feature version 4
 - [3400](3400-what-the-first-fixes-cost.md) What the first fixes cost
+- [3500](3500-where-a-restart-spends-its-time.md) Where a restart spends its time, before and after
+- [3540](3540-questions-for-separate-machines.md) Questions for separate machines
+- [3570](3570-the-order-rate-of-a-rack.md) What the repair of a rack of small blocks waits for
+- [3572](3572-overload-at-full-scale.md) Scenarios and overload at 95 million blocks

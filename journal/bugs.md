@@ -543,3 +543,5 @@ reproduction script. Those are not in this repository. [Design decisions](README
 - [3008](3008-upgraded-blocks-lost-their-digest.md) A truncate discarded the digest of every block from before the upgrade
 - [3110](3110-the-simulated-operator-left-two-voters.md) The simulated operator left two voters
 - [3319](3319-a-reader-overtook-a-recovery.md) Bug: a reader got bytes that a running recovery then dropped
+- [3506](3506-a-digest-stayed-unknown.md) A block's digest stayed unknown after finalization
+- [3571](3571-lease-lost-in-a-report-storm.md) A writer lost its lease in a report storm
