@@ -272,3 +272,6 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [3540](3540-questions-for-separate-machines.md) Questions for separate machines
 - [3570](3570-the-order-rate-of-a-rack.md) What the repair of a rack of small blocks waits for
 - [3572](3572-overload-at-full-scale.md) Scenarios and overload at 95 million blocks
+- [3541](3541-a-racks-loss-and-a-sites-power-at-full-size.md) A rack's loss and a site's power loss at full size
+- [3542](3542-overload-on-separate-machines.md) Overload on separate machines
+- [3543](3543-the-speed-ups-on-separate-machines.md) The speed-ups on separate machines
