@@ -13,10 +13,13 @@ final class BacklogClock {
     private long dueNanos;
     private int changeCount;
 
-    /** When a delayed change was last sent. No estimate is later. */
+    /** Whether {@link #dueNanos} follows from a held change, and not only from a held query. */
+    private boolean startedByChange;
+
+    /** When a held call was last sent. No estimate is later. */
     private long resendNanos;
 
-    /** For how long after {@link #resendNanos} the client counts as behind: as long as that change had waited. */
+    /** For how long after {@link #resendNanos} the client counts as behind: as long as that call had waited. */
     private long windowNanos;
 
     /** Returns when a change that arrives at {@code nowNanos} was due. */
@@ -27,11 +30,17 @@ final class BacklogClock {
         return isBehind(nowNanos) ? dueNanos : nowNanos;
     }
 
-    /** Records that a change which was due at {@code changeDueNanos} has been held, and is sent at {@code nowNanos}. */
-    void recordResend(long changeDueNanos, long nowNanos) {
-        if (!isBehind(nowNanos)) {
-            dueNanos = changeDueNanos;
+    /**
+     * Records that a call which was due at {@code callDueNanos} has been held, and is sent at {@code nowNanos}. A query counts only for a client
+     * without a held change: its write can begin with queries, as rclone's does.
+     */
+    void recordResend(long callDueNanos, boolean isChange, long nowNanos) {
+        if (!isBehind(nowNanos) || (isChange && !startedByChange)) {
+            dueNanos = callDueNanos;
             changeCount = 0;
+            startedByChange = isChange;
+        } else if (!isChange) {
+            return;
         }
         resendNanos = nowNanos;
         windowNanos = nowNanos - dueNanos;

@@ -326,9 +326,10 @@ final class CallForwarder {
 
     private void repeatCall(RoutedCall call) {
         heldCalls.remove(call);
-        if (call.kind == RoutedCall.Kind.CHANGE) {
-            long nowNanos = nanoClock.getAsLong();
-            call.session.backlogClock.recordResend(call.dueNanos, nowNanos);
+        long nowNanos = nanoClock.getAsLong();
+        boolean isChange = call.kind == RoutedCall.Kind.CHANGE;
+        call.session.backlogClock.recordResend(isChange ? call.dueNanos : call.arrivalNanos, isChange, nowNanos);
+        if (isChange) {
             call.ageMillis = computeAgeMillis(call, nowNanos);
         }
         sendOrHold(call);

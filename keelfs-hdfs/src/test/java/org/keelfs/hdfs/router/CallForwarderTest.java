@@ -102,6 +102,21 @@ class CallForwarderTest {
         assertThat(ages.getLast()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesTheAgeFromAHeldQueryUnlessAChangeWasHeldToo(boolean holdsChange) {
+        forwarder.updateServer(0, null);
+        addCall(1, 0, Kind.QUERY);
+        advanceTime(Duration.ofSeconds(2));
+        if (holdsChange) {
+            addCall(2, 0, Kind.CHANGE);
+        }
+        advanceTime(Duration.ofSeconds(1));
+        announceActive(0, 2, SafeModePhase.OFF);
+
+        assertThat(addCall(3, 0, Kind.CHANGE).ageMillis).isEqualTo(holdsChange ? 990 : 2990);
+    }
+
     @Test
     void givesNoAgeOnceAsMuchTimeHasPassedAsTheChangeWasHeld() {
         holdChange(Duration.ofSeconds(3));
