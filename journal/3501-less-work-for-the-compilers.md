@@ -40,6 +40,12 @@ The next table's builds also have the changes of [3502](3502-a-sweep-and-a-scan-
 
 The training run now also repeats the range sweep as a spare process does. Without that, the sweep's outer loops stayed in C1 code, where 24 threads share their counters: 2 core-seconds.
 
+## The spare process inlines as before
+
+Less inlining made a spare's takeover slower at full scale ([3590](3590-the-speed-ups-at-full-scale.md)). We had not run one. A spare compiles in advance, so it now gets the JVM's defaults.
+At 25 million blocks its sweep took 317 and about 350 ms with less inlining, and 187 and 167 ms with the defaults. Its report threads took 6.2 core-seconds, and 4.1–4.2. **That was not repeated at full scale.**
+Our first suspect, the training run's sweeps, made no difference.
+
 ## Wrong guesses
 
 - The first test of the notification option changed little, because the cache's profiles carry the training run's value. An option of the compilers must be trained with.

@@ -41,3 +41,10 @@ Alternating restarts at 95 million blocks, as in [3501](3501-less-work-for-the-c
 | **Two flows, with ages;** that hour | 2.2, 2.2, 1.4 | 1.3, 1.4, 0.9 |
 
 The host withheld more from the third row than from the fourth, so those two overstate the gain. The first two rows give about 0.6 s.
+
+## A client whose write begins with queries
+
+Those restarts had only Java and light clients. In [3590](3590-the-speed-ups-at-full-scale.md), rclone's longest write ended 2.8–3.7 s after the server's first, against 2.4–2.8 s in the previous release.
+By the code, its held call is a query, so its first change counted as new, and waited for the whole backlog. A held query now starts the estimate for a client without a held change. **That has a unit test, and no measurement.**
+
+3590 does not confirm the gain for the load either: its longest write ended 1.8–3.1 s after the first, against 2.2–2.7 s. Two of those three runs lost 6–8% of the machine to the host.

@@ -275,3 +275,4 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [3541](3541-a-racks-loss-and-a-sites-power-at-full-size.md) A rack's loss and a site's power loss at full size
 - [3542](3542-overload-on-separate-machines.md) Overload on separate machines
 - [3543](3543-the-speed-ups-on-separate-machines.md) The speed-ups on separate machines
+- [3590](3590-the-speed-ups-at-full-scale.md) Commit ad9adea6 against the previous release at full scale

@@ -34,6 +34,10 @@ final class SpareLauncher {
             "-XX:+AOTCompileEagerly",
             "-XX:+SkipTier2IfPossible");
 
+    /** The JVM's defaults. A server inlines less to shorten its start, but a spare compiles in advance (journal/3501). */
+    private static final List<String> INLINING_OPTIONS =
+            List.of("-XX:FreqInlineSize=325", "-XX:MaxInlineLevel=15", "-XX:InlineSmallCode=2500");
+
     private final List<String> programArguments;
     private @Nullable Process spare;
     private boolean stopping;
@@ -119,6 +123,7 @@ final class SpareLauncher {
                                 .toString()),
                         options.containsAll(EAGER_COMPILATION_OPTIONS) ? List.<String>of() : EAGER_COMPILATION_OPTIONS,
                         options,
+                        options.containsAll(INLINING_OPTIONS) ? List.<String>of() : INLINING_OPTIONS,
                         List.of(MAIN_CLASS),
                         programArguments)
                 .flatMap(List::stream)
