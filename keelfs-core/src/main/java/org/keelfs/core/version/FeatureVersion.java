@@ -76,6 +76,9 @@ public final class FeatureVersion {
     /** A block's row has a digest of its holders in place of that bound. */
     public static final int HOLDER_DIGESTS = V5;
 
+    /** A volume's return can be journaled before the holder digests include its replicas. */
+    public static final int UNCOUNTED_RETURNS = V5;
+
     /** A gateway can create the temporary file of an upload with {@code stageObject}, and close it with the commit. */
     public static final int S3_MERGED_CALLS = V5;
 
