@@ -27,6 +27,7 @@ import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RpcInvocationHandler;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.hdfs.rpc.GatewaySignatures;
 import org.keelfs.hdfs.rpc.ProfileDeclarations;
 
 /**
@@ -39,9 +40,6 @@ public final class GatewayProxyProvider implements FailoverProxyProvider<ClientP
 
     /** Prefixes the keys that keep the configured attempt limits. */
     private static final String KEY_PREFIX = "keelfs.gateway.";
-
-    private static final CallerContext PROFILE_DECLARATION =
-            new CallerContext.Builder(ProfileDeclarations.GATEWAY_CALLER_CONTEXT).build();
 
     private final ClientProtocol server;
 
@@ -156,7 +154,9 @@ public final class GatewayProxyProvider implements FailoverProxyProvider<ClientP
                                 server, (String) arguments[0], (long) arguments[1], (long) arguments[2]);
             }
             Object mergedResult = MergedWriteCalls.findResult(method.getName(), arguments);
-            return mergedResult != null ? mergedResult : forwardCall(server, method, arguments);
+            return mergedResult != null
+                    ? mergedResult
+                    : GuardedChanges.runChange(() -> forwardCall(server, method, arguments));
         }
     }
 
@@ -175,12 +175,10 @@ public final class GatewayProxyProvider implements FailoverProxyProvider<ClientP
         @Override
         public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
             // Hadoop's own threads make calls too, so the context is set for each attempt.
-            CallerContext.setCurrent(
-                    CLIENT_ADDRESS.isBound()
-                            ? new CallerContext.Builder(ProfileDeclarations.GATEWAY_CALLER_CONTEXT)
-                                    .setSignature(CLIENT_ADDRESS.get().getAddress())
-                                    .build()
-                            : PROFILE_DECLARATION);
+            byte[] address = CLIENT_ADDRESS.isBound() ? CLIENT_ADDRESS.get().getAddress() : new byte[0];
+            CallerContext.setCurrent(new CallerContext.Builder(ProfileDeclarations.GATEWAY_CALLER_CONTEXT)
+                    .setSignature(GatewaySignatures.encodeSignature(address, GuardedChanges.getTargetVersion()))
+                    .build());
             try {
                 return sendAttempt(method, arguments);
             } catch (IOException failure) {

@@ -12,6 +12,7 @@ import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.ipc.StandbyException;
 import org.apache.hadoop.net.ConnectTimeoutException;
 import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.metadata.api.CallOrigin;
 
 /** Decides when the Hadoop client must stop retrying the calls of one HTTP request. Used by that request's thread. */
 public final class RequestRetries {
@@ -31,6 +32,7 @@ public final class RequestRetries {
     private boolean hasEffect;
     private Duration maxRequestAge = ChronoUnit.FOREVER.getDuration();
     private String timeoutMessage = "";
+    private long targetVersion = CallOrigin.ANY_TARGET_VERSION;
 
     /** {@code connectionCheck} fails if the client has disconnected. {@code requestAge} includes the wait for a thread. */
     public RequestRetries(IORunnable connectionCheck, Supplier<Duration> requestAge) {
@@ -52,6 +54,14 @@ public final class RequestRetries {
     public void setRetryTimeout(Duration timeout, String message) {
         maxRequestAge = requestAge.get().plus(timeout);
         timeoutMessage = message;
+    }
+
+    long getTargetVersion() {
+        return targetVersion;
+    }
+
+    void setTargetVersion(long targetVersion) {
+        this.targetVersion = targetVersion;
     }
 
     /** Throws the request's error if the attempt that ended with {@code failure} must not be repeated. */
@@ -96,6 +106,11 @@ public final class RequestRetries {
         if (query && requestAge.get().compareTo(MAX_UNCHECKED_QUERY_WAIT) < 0) {
             return;
         }
+        checkClient();
+    }
+
+    /** Fails if the request's client has disconnected. */
+    void checkClient() throws IOException {
         try {
             connectionCheck.run();
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package org.keelfs.gateway.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.hdfs.rpc.RpcCall.UNKNOWN_OUTCOME;
@@ -8,9 +9,14 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RetriableException;
 import org.junit.jupiter.api.Test;
+import org.keelfs.hdfs.rpc.ExceptionClassNames;
+import org.keelfs.metadata.api.CallOrigin;
+import org.keelfs.metadata.api.ErrorKind;
 
 class RequestRetriesTest {
     private static final String MANUAL_SAFE_MODE =
@@ -78,6 +84,26 @@ class RequestRetriesTest {
         assertThatThrownBy(() -> retries.checkRetry("getObject", new ConnectException()))
                 .isInstanceOf(RetriableException.class)
                 .hasMessage("unavailable");
+    }
+
+    @Test
+    void endsAChangeOfAFileThatKeepsChanging() throws IOException {
+        List<Long> versions = new ArrayList<>();
+
+        boolean result = ScopedValue.where(RequestRetries.CURRENT, retries)
+                .call(() -> GuardedChanges.runChange(() -> {
+                    versions.add(GuardedChanges.getTargetVersion());
+                    if (versions.getLast() != CallOrigin.ANY_TARGET_VERSION) {
+                        throw new RemoteException(
+                                ExceptionClassNames.getClassName(ErrorKind.TARGET_CHANGED),
+                                Integer.toString(-versions.size()));
+                    }
+                    return true;
+                }));
+
+        assertThat(result).isTrue();
+        assertThat(versions)
+                .containsExactly(CallOrigin.NO_TARGET_VERSION, -1L, -2L, -3L, CallOrigin.ANY_TARGET_VERSION);
     }
 
     private void checkConnection() throws IOException {

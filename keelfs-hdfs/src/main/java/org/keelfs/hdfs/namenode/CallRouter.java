@@ -12,7 +12,7 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.Empty;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
-import org.keelfs.hdfs.rpc.ForwardedHosts;
+import org.keelfs.hdfs.rpc.GatewaySignatures;
 import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
@@ -93,7 +93,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
                 Set.of(),
                 StateIds.decodeOrigin(call, requestHash, profile),
                 profile,
-                ForwardedHosts.addForwardedHost(call.getCredential(), header),
+                GatewaySignatures.addForwardedHost(call.getCredential(), header),
                 null);
     }
 }

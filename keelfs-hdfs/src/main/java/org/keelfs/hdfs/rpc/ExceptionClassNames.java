@@ -29,8 +29,12 @@ public final class ExceptionClassNames {
             case ALREADY_BEING_CREATED -> HADOOP + "hdfs.protocol.AlreadyBeingCreatedException";
             case RECOVERY_IN_PROGRESS -> HADOOP + "hdfs.protocol.RecoveryInProgressException";
             case LEASE_EXPIRED -> HADOOP + "hdfs.server.namenode.LeaseExpiredException";
-            case BUCKET_NOT_FOUND, UPLOAD_NOT_FOUND, PRECONDITION_FAILED, INVALID_PART, OBJECT_TOO_LARGE ->
-                "org.keelfs." + kind;
+            case BUCKET_NOT_FOUND,
+                    UPLOAD_NOT_FOUND,
+                    PRECONDITION_FAILED,
+                    INVALID_PART,
+                    OBJECT_TOO_LARGE,
+                    TARGET_CHANGED -> "org.keelfs." + kind;
             case SNAPSHOT -> HADOOP + "hdfs.protocol.SnapshotException";
             case SNAPSHOT_READ_ONLY -> HADOOP + "hdfs.protocol.SnapshotAccessControlException";
             case INVALID_TOKEN -> HADOOP + "security.token.SecretManager$InvalidToken";

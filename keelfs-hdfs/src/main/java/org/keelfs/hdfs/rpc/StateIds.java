@@ -33,6 +33,7 @@ public final class StateIds {
         RpcRequestHeaderProto header = call.getHeader();
         long stateId = header.getStateId();
         int ageMillis = Math.clamp(header.getTraceInfo().getParentId(), 0, CallOrigin.MAX_AGE_MILLIS);
+        long targetVersion = GatewaySignatures.decodeTargetVersion(header);
         if (!profile.mayDuplicateCallsAcrossRouters()) {
             return new CallOrigin(
                     requestHash,
@@ -40,10 +41,17 @@ public final class StateIds {
                     call.getSessionId(),
                     0,
                     CallOrigin.NO_POSITION,
-                    ageMillis);
+                    ageMillis,
+                    targetVersion);
         }
         int routerId = (int) stateId & ((1 << ROUTER_ID_BITS) - 1);
         return new CallOrigin(
-                requestHash, 0, call.getSessionId(), routerId, (stateId >>> ROUTER_ID_BITS) - 1, ageMillis);
+                requestHash,
+                0,
+                call.getSessionId(),
+                routerId,
+                (stateId >>> ROUTER_ID_BITS) - 1,
+                ageMillis,
+                targetVersion);
     }
 }

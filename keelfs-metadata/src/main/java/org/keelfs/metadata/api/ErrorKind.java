@@ -50,6 +50,8 @@ public enum ErrorKind {
     PRECONDITION_FAILED,
     INVALID_PART,
     OBJECT_TOO_LARGE,
+    /** Answers only a gateway. The message is the {@link CallOrigin#targetVersion} with which a new call would pass. */
+    TARGET_CHANGED,
     /** {@code security.token.SecretManager$InvalidToken}. */
     INVALID_TOKEN,
     /** {@code ipc.RetriableException}: nothing changed, and the same server may succeed later. */

@@ -46,7 +46,8 @@ class CallQueueTest {
 
     private static CallContext createContext(String user, long sessionId, int ageMillis) {
         return new CallContext(user, 1, sessionId, 0, 0, "host-1")
-                .withOrigin(new CallOrigin(0, 0, sessionId, 0, CallOrigin.NO_POSITION, ageMillis));
+                .withOrigin(new CallOrigin(
+                        0, 0, sessionId, 0, CallOrigin.NO_POSITION, ageMillis, CallOrigin.ANY_TARGET_VERSION));
     }
 
     private List<String> drainQueue() {

@@ -29,6 +29,7 @@ import org.apache.hadoop.thirdparty.protobuf.ServiceException;
 import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.gateway.client.GatewayProxyProvider;
+import org.keelfs.gateway.client.GuardedChanges;
 import org.keelfs.gateway.client.MergedWriteCalls;
 import org.keelfs.gateway.client.ProtobufProxyFactory;
 import org.keelfs.gateway.client.UserFileSystems.UserClient;
@@ -192,7 +193,9 @@ public final class ObjectClient {
 
     /** Returns the modification time. */
     public long commitObject(CommitObjectRequest request) throws IOException {
-        return call(server::commitObject, request, Int64Value.parser()).getValue();
+        RemoteMethod guardedCommit = (controller, bytes) ->
+                GuardedChanges.<BytesValue, ServiceException>runChange(() -> server.commitObject(controller, bytes));
+        return call(guardedCommit, request, Int64Value.parser()).getValue();
     }
 
     public void abortUpload(ObjectName name) throws IOException {

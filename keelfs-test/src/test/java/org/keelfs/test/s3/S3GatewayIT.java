@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.cli.client.AccessKeys;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
@@ -62,6 +64,7 @@ import org.keelfs.metadata.s3.proto.AccessKey;
 import org.keelfs.metadata.s3.proto.Bucket;
 import org.keelfs.metadata.s3.proto.S3RegistryEdit;
 import org.keelfs.s3.S3Gateway;
+import org.keelfs.test.tools.DelayingSocketFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -555,6 +558,31 @@ class S3GatewayIT {
         assertThat(sendAttempt(delete, "delete", 1)).contains("superseded");
 
         assertThat(readFile("delayed")).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void delayedCommitKeepsWhatItsClientWroteAfterLeaving(int callIndex) throws Exception {
+        String key = "late-" + callIndex;
+        var _ = putObject(key, new byte[] {1});
+        URI uri = presignPut(key);
+        var configuration = ClientConfiguration.createHadoopConfiguration(cluster.getConfiguration());
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (var delay = DelayingSocketFactory.delayCall(configuration, "commitObject", callIndex);
+                S3Gateway other = new S3Gateway(
+                        cluster.getConfiguration(), configuration, new InetSocketAddress(loopback, 0), List.of());
+                Socket socket = new Socket(loopback, other.getPort())) {
+            socket.getOutputStream()
+                    .write("PUT %s?%s HTTP/1.1\r\nHost: %s\r\nContent-Length: 3\r\n\r\nold"
+                            .formatted(uri.getRawPath(), uri.getRawQuery(), uri.getAuthority())
+                            .getBytes(UTF_8));
+            await().atMost(Duration.ofMinutes(2)).until(delay.start()::isDone);
+            socket.shutdownOutput();
+            var _ = putObject(key, new byte[] {2});
+            delay.end().complete(null);
+            socket.getInputStream().readAllBytes();
+        }
+        assertThat(readFile(key)).containsExactly(2);
     }
 
     @Test

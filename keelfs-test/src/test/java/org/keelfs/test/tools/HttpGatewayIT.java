@@ -525,6 +525,41 @@ class HttpGatewayIT {
         assertThat(hdfs.getFileStatus(file).getLen()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "PUT, CREATE&overwrite=true, rename2, 0",
+        "PUT, CREATE&overwrite=true, rename2, 1",
+        "DELETE, DELETE, delete, 0",
+        "DELETE, DELETE, delete, 1",
+        "POST, TRUNCATE&newlength=0, truncate, 1",
+        "PUT, RENAME&destination=/user/ana/moved, rename, 1"
+    })
+    void delayedCallKeepsWhatItsClientWroteAfterLeaving(
+            String method, String operation, String methodName, int callIndex) throws Exception {
+        Path file = new Path("/user/ana/late-" + methodName.hashCode() + "-" + callIndex);
+        try (OutputStream output = webHdfs.create(file)) {
+            output.write(1);
+        }
+        var configuration = ClientConfiguration.createHadoopConfiguration(cluster.getConfiguration());
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (var delay = DelayingSocketFactory.delayCall(configuration, methodName, callIndex);
+                HttpGateway other = new HttpGateway(
+                        cluster.getConfiguration(), configuration, new InetSocketAddress(loopback, 0), List.of());
+                Socket socket = new Socket(loopback, other.getPort())) {
+            socket.getOutputStream().write(formatUpload(method, file, operation, 3, "old"));
+            await().atMost(TIMEOUT).until(delay.start()::isDone);
+            socket.shutdownOutput();
+            try (OutputStream output = webHdfs.create(file)) {
+                output.write(2);
+            }
+            delay.end().complete(null);
+            socket.getInputStream().readAllBytes();
+        }
+        try (InputStream input = hdfs.open(file)) {
+            assertThat(input.readAllBytes()).containsExactly(2);
+        }
+    }
+
     @Test
     void waitingChangeIsCancelledWhileALaterRequestOfItsUserWaits() throws IOException {
         Path file = new Path("/user/ana/cancelled/before-status");

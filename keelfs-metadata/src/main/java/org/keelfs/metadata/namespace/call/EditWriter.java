@@ -22,6 +22,7 @@ public final class EditWriter {
     private final InodeVersions versions;
     private final SnapshotGuard snapshotGuard;
     private final StagingGuard stagingGuard;
+    private final TargetGuard targetGuard;
     private boolean readOnly;
 
     public EditWriter(NamespaceState state, EditLog editLog, EventLoop applyLoop) {
@@ -31,6 +32,7 @@ public final class EditWriter {
         versions = new InodeVersions(state.getInodes());
         snapshotGuard = new SnapshotGuard(state);
         stagingGuard = new StagingGuard(state.getTree());
+        targetGuard = new TargetGuard(state.getInodes(), versions);
     }
 
     public InodeVersions getVersions() {
@@ -46,6 +48,7 @@ public final class EditWriter {
     public CallOutcome appendCallEdit(Call call, NamespaceEdit.Builder edit) {
         try {
             stagingGuard.checkEdit(edit);
+            targetGuard.checkEdit(edit, call.getContext().origin().targetVersion());
         } catch (ClientException e) {
             throw new RefusedEditException(e);
         }
