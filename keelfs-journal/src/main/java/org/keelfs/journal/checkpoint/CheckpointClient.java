@@ -119,10 +119,25 @@ public final class CheckpointClient implements AutoCloseable {
         StoredCheckpoint.Builder builder = CheckpointProtocol.encode(checkpoint).toBuilder();
         Membership membership = members.getMembers().membership();
         StoredCheckpoint stored = (membership.getVersion() == 0 ? builder : builder.setMembership(membership)).build();
+        return startUpload(stored, true, restoreEpoch, source);
+    }
+
+    /**
+     * Stores some chunks of a later {@link #write} on a majority of nodes. The nodes keep them until this client's next upload, so
+     * {@code keys} must include those of the earlier calls. Only a node that has missed one of those asks {@code source} for it.
+     */
+    public CompletableFuture<Void> uploadChunks(
+            long transactionId, List<String> keys, long restoreEpoch, ChunkSource source) {
+        StoredCheckpoint partial = CheckpointProtocol.encode(new Checkpoint(transactionId, ByteString.EMPTY, keys));
+        return startUpload(partial, false, restoreEpoch, source);
+    }
+
+    private CompletableFuture<Void> startUpload(
+            StoredCheckpoint stored, boolean commits, long restoreEpoch, ChunkSource source) {
         CheckpointProtocol.validateCheckpoint(stored);
         CompletableFuture<Void> result = new CompletableFuture<>();
         eventLoop.execute(() -> new CheckpointUpload(
-                        runtime, eventLoop, channels.getVoters(), stored, restoreEpoch, source, result)
+                        runtime, eventLoop, channels.getVoters(), stored, commits, restoreEpoch, source, result)
                 .start(channels.getAll(), bytesPerSecond));
         return result;
     }

@@ -28,6 +28,9 @@ final class CheckpointUpload {
     private final EventLoop eventLoop;
     private final Executor sourceThread;
     private final StoredCheckpoint checkpoint;
+    /** If false, the upload ends once the chunks are stored. */
+    private final boolean commits;
+
     private final long restoreEpoch;
     private final ChunkSource source;
     private final List<CheckpointChannel> channels;
@@ -41,6 +44,7 @@ final class CheckpointUpload {
             EventLoop eventLoop,
             List<CheckpointChannel> channels,
             StoredCheckpoint checkpoint,
+            boolean commits,
             long restoreEpoch,
             ChunkSource source,
             CompletableFuture<Void> result) {
@@ -49,6 +53,7 @@ final class CheckpointUpload {
         this.sourceThread = runtime.getBackgroundPool("checkpoint-upload", 1);
         this.channels = channels;
         this.checkpoint = checkpoint;
+        this.commits = commits;
         this.restoreEpoch = restoreEpoch;
         this.source = source;
         this.result = result;
@@ -107,10 +112,11 @@ final class CheckpointUpload {
 
         private void sendNext() {
             if (missingKeys.isEmpty() && inFlightCount == 0) {
-                call(CheckpointRequest.newBuilder().setCommit(checkpoint), reply -> {
-                    successCount += channels.contains(channel) ? 1 : 0;
-                    finishIfDecided();
-                });
+                if (commits) {
+                    call(CheckpointRequest.newBuilder().setCommit(checkpoint), _ -> recordSuccess());
+                } else {
+                    recordSuccess();
+                }
             }
             while (!finished && inFlightCount < CHUNKS_IN_FLIGHT && !missingKeys.isEmpty()) {
                 String key = missingKeys.remove();
@@ -125,7 +131,7 @@ final class CheckpointUpload {
                 eventLoop.execute(() ->
                         eventLoop.schedule(throttle.reserve(chunk.getData().size()), () -> awaitTurn(chunk)));
             } catch (IOException | IllegalArgumentException e) {
-                eventLoop.execute(() -> finish(() -> result.completeExceptionally(e)));
+                eventLoop.execute(() -> recordFailure(e.toString()));
             }
         }
 
@@ -148,13 +154,22 @@ final class CheckpointUpload {
                 if (reply.getError().isEmpty()) {
                     successCallback.accept(reply);
                 } else {
-                    failed = true;
-                    if (channels.contains(channel)) {
-                        errors.add(reply.getError());
-                        finishIfDecided();
-                    }
+                    recordFailure(reply.getError());
                 }
             });
+        }
+
+        private void recordSuccess() {
+            successCount += channels.contains(channel) ? 1 : 0;
+            finishIfDecided();
+        }
+
+        private void recordFailure(String error) {
+            if (!failed && channels.contains(channel)) {
+                errors.add(error);
+                finishIfDecided();
+            }
+            failed = true;
         }
     }
 }

@@ -31,7 +31,7 @@ import org.keelfs.journal.checkpoint.CheckpointClient;
  */
 public final class CheckpointStore implements AutoCloseable {
     private interface SnapshotStep {
-        /** Returns false once the cache holds the whole snapshot. */
+        /** Returns false once the whole snapshot is written. */
         boolean writePart(StateSnapshot snapshot) throws IOException;
     }
 
@@ -140,8 +140,13 @@ public final class CheckpointStore implements AutoCloseable {
         CompletableFuture<?> pruned = pruneCache(Stream.concat(storedKeys.stream(), previousImage.streamTableKeys()));
         // The snapshot has taken the record of changed lines, so if it fails the next one must write everything.
         previousImage = CheckpointImage.EMPTY;
-        return completeOnApplyThread(pruned.thenCompose(
-                        _ -> repeatThrottled(() -> runOnWriter(() -> step.writePart(snapshot))))
+        Supplier<CompletableFuture<Boolean>> writePart = () -> runOnWriter(() -> step.writePart(snapshot))
+                .thenCompose(hasNext -> snapshot.getUncachedChunks().isBatchFull()
+                        ? committed
+                                .thenCompose(_ -> uploadUncachedChunks(snapshot, transactionId, restoreEpoch))
+                                .thenApply(_ -> hasNext)
+                        : CompletableFuture.completedFuture(hasNext));
+        return completeOnApplyThread(pruned.thenCompose(_ -> repeatThrottled(writePart))
                 .whenComplete((_, _) -> snapshot.close())
                 .thenCompose(_ -> {
                     previousImage = snapshot.getImage();
@@ -150,7 +155,7 @@ public final class CheckpointStore implements AutoCloseable {
                 .thenCompose(_ -> {
                     requireOpen();
                     Checkpoint checkpoint = layout.createCheckpoint(transactionId, formatVersion, snapshot.getImage());
-                    return completeOnApplyThread(client.write(checkpoint, restoreEpoch, cache::read))
+                    return completeOnApplyThread(client.write(checkpoint, restoreEpoch, snapshot::readChunk))
                             .thenRun(() -> storedKeys = checkpoint.chunkKeys());
                 }));
     }
@@ -192,6 +197,13 @@ public final class CheckpointStore implements AutoCloseable {
     public void close() {
         closed = true;
         releaseCheckpoint();
+    }
+
+    private CompletableFuture<?> uploadUncachedChunks(StateSnapshot snapshot, long transactionId, long restoreEpoch) {
+        UncachedChunks chunks = snapshot.getUncachedChunks();
+        return completeOnApplyThread(
+                        client.uploadChunks(transactionId, chunks.getKeys(), restoreEpoch, snapshot::readChunk))
+                .thenRun(chunks::releaseContents);
     }
 
     private CompletableFuture<?> pruneCache(Stream<String> keys) {

@@ -3,6 +3,7 @@ package org.keelfs.metadata.checkpoint;
 import static org.keelfs.metadata.table.RowTable.LINE_BYTES;
 
 import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -20,6 +21,8 @@ import org.keelfs.metadata.checkpoint.SnapshotPolicy.ChunkId;
 import org.keelfs.metadata.checkpoint.SnapshotPolicy.OutdatedChunk;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableSnapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The whole durable state at one transaction, on its way into the chunk cache. It is opened and closed on the apply
@@ -29,11 +32,14 @@ import org.keelfs.metadata.table.TableSnapshot;
  * which base chunks are rewritten.
  */
 final class StateSnapshot {
+    private static final Logger LOG = LoggerFactory.getLogger(StateSnapshot.class);
+
     /** A base chunk is rewritten at once if more than one line in this many has changed. */
     private static final int DENSE_CHANGE_DIVISOR = 4;
 
     private final CheckpointLayout layout;
     private final ChunkCache cache;
+    private final UncachedChunks uncachedChunks = new UncachedChunks();
     private final CheckpointImage previous;
     private final Supplier<ByteSource> sections;
     private final List<TableSnapshot> tableSnapshots;
@@ -66,7 +72,7 @@ final class StateSnapshot {
         compressedChunk = ChunkCompression.allocateFrameBuffer(layout.getChunkBytes());
     }
 
-    /** Writes about one chunk that the cache lacks, and returns false once the cache holds the whole snapshot. */
+    /** Writes about one chunk that the cache lacks, and returns false once the whole snapshot is written. */
     boolean writeNextChunk() throws IOException {
         if (chunksByTable.isEmpty()) {
             planSnapshot();
@@ -131,6 +137,15 @@ final class StateSnapshot {
                 chunksByTable,
                 layers.subList(layers.size() - usedLayerCount, layers.size()),
                 sectionKeys);
+    }
+
+    UncachedChunks getUncachedChunks() {
+        return uncachedChunks;
+    }
+
+    ByteString readChunk(String key) throws IOException {
+        ByteString contents = uncachedChunks.findContents(key);
+        return contents == null ? cache.read(key) : contents;
     }
 
     void close() {
@@ -250,7 +265,14 @@ final class StateSnapshot {
     private String writeChunk(int tableIndex, boolean compressed, ByteBuffer contents) throws IOException {
         String key = ChunkKeys.computeKey(tableIndex, compressed, contents);
         if (!cache.contains(key)) {
-            cache.write(key, contents);
+            try {
+                cache.write(key, contents.duplicate());
+            } catch (IOException e) {
+                if (uncachedChunks.getKeys().isEmpty()) {
+                    LOG.warn("Uploading checkpoint chunks without a local copy: {}", e.toString());
+                }
+                uncachedChunks.addChunk(key, contents);
+            }
             writtenChunkCount++;
         }
         return key;

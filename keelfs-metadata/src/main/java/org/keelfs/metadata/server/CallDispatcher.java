@@ -46,6 +46,9 @@ final class CallDispatcher implements ClientService {
     sealed interface Route {
         record Serve(CommitGate handler) implements Route {}
 
+        /** Serves the queries that need no commit, and applies {@code hold} to every other call. */
+        record ServeQueries(CommitGate handler, Hold hold) implements Route {}
+
         /** Holds a first attempt or a retry until it is as old as the given time, and then refuses it. */
         record Hold(String reason, Duration firstAttemptTimeout, Duration retryTimeout) implements Route {}
     }
@@ -104,7 +107,14 @@ final class CallDispatcher implements ClientService {
         drainScheduled.getAndSet(false);
         switch (router.get()) {
             case Route.Serve(CommitGate handler) -> serveBatch(handler);
-            case Route.Hold hold -> holdArrivals(hold);
+            case Route.ServeQueries(CommitGate handler, Route.Hold hold) -> {
+                servingGate = handler;
+                holdArrivals(hold);
+            }
+            case Route.Hold hold -> {
+                stopServingQueries();
+                holdArrivals(hold);
+            }
         }
     }
 
@@ -140,12 +150,15 @@ final class CallDispatcher implements ClientService {
         }
     }
 
-    private void holdArrivals(Route.Hold hold) {
+    private void stopServingQueries() {
         CommitGate gate = servingGate;
         servingGate = null;
         if (gate != null) {
             gate.getConfirmer().returnWaitingResults();
         }
+    }
+
+    private void holdArrivals(Route.Hold hold) {
         long nowNanos = clock.nowNanos();
         while (!callsByUser.isEmpty()) {
             callsByUser.runSlice(call -> holdOrRefuse(new HeldCall(call, nowNanos), hold, nowNanos));

@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.VersionProbe;
+import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.journal.client.Journal;
@@ -46,6 +47,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private static final Route ELECTING = createHold("is waiting for an election", Duration.ofSeconds(2));
     private static final Route BACKLOGGED = createHold("is waiting for the journal", Duration.ofSeconds(10));
     private static final Route NO_QUORUM = createHold("has no journal majority", Duration.ZERO);
+    private static final Route.Hold STALLED = createHold("cannot commit to the journal", Duration.ZERO);
 
     /** A retry suggests that the active has just failed, which this server may learn a moment after the client. */
     private static final Route STANDBY =
@@ -70,6 +72,8 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     /** Completes when the records applied in the last epoch are known to be committed. */
     private CompletableFuture<Boolean> epochSettled = CompletableFuture.completedFuture(true);
 
+    private CommitStallDetector stallDetector = new CommitStallDetector();
+    private Cancellable stallTimer = () -> {};
     private boolean hasQuorum;
     private long appliedByteCount;
 
@@ -116,6 +120,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     /** Returns whether this server had a journal majority when it was last active. */
     boolean hasQuorum() {
         return hasQuorum;
+    }
+
+    /** Returns whether that majority also committed records. */
+    boolean canCommit() {
+        return hasQuorum && !stallDetector.isStalled();
     }
 
     Liveness getLiveness() {
@@ -201,6 +210,8 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         LOG.info("Active in epoch {} at transaction {}", epoch, journal.getAppliedTransactionId());
         server.getTimeline().recordMilestone(Milestone.ELECTED);
         hasQuorum = true;
+        stallDetector = new CommitStallDetector();
+        stallTimer = context.getApplyLoop().scheduleRepeating(CommitStallDetector.CHECK_INTERVAL, this::checkCommits);
         standingServices.getHeartbeatServer().setQuorumReached(true);
         epochSettled = new CompletableFuture<>();
         editLog = new JournalEditLog(
@@ -251,10 +262,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         LOG.warn("The journal majority is {}", quorumReached ? "reachable again" : "unreachable");
         hasQuorum = quorumReached;
         standingServices.getHeartbeatServer().setQuorumReached(quorumReached);
-        if (activeServices != null) {
-            activeServices.getClientService().setQuorumReached(quorumReached);
-        }
-        server.handleQuorumChange(quorumReached);
+        publishCommitAvailability();
     }
 
     @Override
@@ -311,6 +319,9 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         if (editLog != null && commitGate != null) {
             if (!hasQuorum) {
                 return NO_QUORUM;
+            }
+            if (stallDetector.isStalled()) {
+                return new Route.ServeQueries(commitGate, STALLED);
             }
             return editLog.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES ? BACKLOGGED : new Route.Serve(commitGate);
         }
@@ -384,6 +395,23 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         }
     }
 
+    private void checkCommits() {
+        boolean wasStalled = stallDetector.isStalled();
+        stallDetector.recordPositions(
+                journal.getCommittedTransactionId(), journal.getAppliedTransactionId(), hasQuorum);
+        if (stallDetector.isStalled() != wasStalled) {
+            LOG.warn("Commits have {}", wasStalled ? "resumed" : "stalled, although a journal majority answers");
+            publishCommitAvailability();
+        }
+    }
+
+    private void publishCommitAvailability() {
+        if (activeServices != null) {
+            activeServices.getClientService().setQuorumReached(canCommit());
+        }
+        server.handleQuorumChange(canCommit());
+    }
+
     private void publishFeatureVersion() {
         int version = state.features().getVersion().getNumber();
         long namespaceId = version >= FeatureVersion.V3 ? state.roster().getNamespaceId() : 0;
@@ -418,10 +446,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
             server.disconnectClients();
         }
         commitGate = null;
+        stallTimer.cancel();
         server.handleEpochEnd();
     }
 
-    private static Route createHold(String condition, Duration timeout) {
+    private static Route.Hold createHold(String condition, Duration timeout) {
         return new Route.Hold("This metadata server " + condition, timeout, timeout);
     }
 }

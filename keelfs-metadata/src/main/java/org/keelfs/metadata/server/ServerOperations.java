@@ -95,7 +95,7 @@ final class ServerOperations {
                 server.getCheckpointSelector().findFailure()));
         instance.getClusterStatus().fill(status, visible.safeMode(), visible.roster(), includeNodes);
         ActiveServices activeServices = instance.getActiveServices();
-        if (activeServices != null && instance.hasQuorum()) {
+        if (activeServices != null && instance.canCommit()) {
             activeServices.getRepairReports().fillStatus(status);
             Blockers.findUnrecoverableBlocks(activeServices.getBlockRecovery().getLossRisks())
                     .ifPresent(status::addBlockers);
@@ -103,11 +103,11 @@ final class ServerOperations {
         return status.build();
     }
 
-    /** Without a journal majority a reply waits for no commit, so it must leave out the uncommitted records (I1). */
+    /** While nothing can commit, a reply waits for no commit, so it must leave out the uncommitted records (I1). */
     private StatusSnapshot getVisibleState() {
         ServerInstance instance = server.getInstance();
         ActiveServices activeServices = instance.getActiveServices();
-        return activeServices != null && !instance.hasQuorum()
+        return activeServices != null && !instance.canCommit()
                 ? activeServices.getCommittedSnapshot()
                 : StatusSnapshot.captureState(instance.getState());
     }
@@ -116,7 +116,7 @@ final class ServerOperations {
         if (!instance.isActive()) {
             return ServerStatus.Role.STANDBY;
         }
-        return instance.hasQuorum() ? ServerStatus.Role.ACTIVE : ServerStatus.Role.NO_MAJORITY;
+        return instance.canCommit() ? ServerStatus.Role.ACTIVE : ServerStatus.Role.NO_MAJORITY;
     }
 
     private static void fillJournal(ServerStatus.Builder status, JournalStatus journal) {

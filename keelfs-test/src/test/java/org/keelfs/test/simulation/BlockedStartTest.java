@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.node.JournalNode;
@@ -27,7 +28,6 @@ import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerInstance;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
-import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Starts that cannot succeed until an operator acts. */
 class BlockedStartTest {
@@ -137,11 +137,8 @@ class BlockedStartTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "No checkpoint is written while every metadata server's disk is full, so the journal is not trimmed",
-            failure = "No space left on device")
     void writesACheckpointWhileEveryServerDiskIsFull() {
+        writeCheckpointsAndTrimLog();
         createDirectory("/directory");
         cluster.nodes.serverMachines.forEach(
                 machine -> machine.getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 0));
@@ -150,6 +147,16 @@ class BlockedStartTest {
         cluster.runSeconds(40);
 
         assertThat(request).isCompletedWithValueMatching(result -> result.getTransactionId() > 0);
+
+        // These checkpoints have no cached chunk to build on, and the log before them is trimmed.
+        for (int index = 0; index < 2; index++) {
+            IntStream.range(100 * index, 100 * index + 100).forEach(number -> createDirectory("/later-" + number));
+            cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+            cluster.runSeconds(10);
+        }
+        long inodeCount = cluster.getStatus().getInodeCount();
+        cluster.restartServers();
+        assertThat(cluster.getStatus().getInodeCount()).isEqualTo(inodeCount);
     }
 
     @Test

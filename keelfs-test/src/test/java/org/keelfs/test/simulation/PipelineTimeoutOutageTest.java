@@ -16,7 +16,6 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StatusRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
-import org.keelfs.sim.junit.ExpectedToFail;
 
 /** A Java stream has lost a member, and cannot replace it while the metadata server accepts no change. */
 class PipelineTimeoutOutageTest {
@@ -61,9 +60,6 @@ class PipelineTimeoutOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The active server's status waits while the disks of a majority of the journal nodes hang",
-            failure = "CompletableFuture.Incomplete")
     void answersTheStatusWhileJournalDisksHang() {
         hangJournalDisks();
         cluster.runSeconds(20);
@@ -74,13 +70,43 @@ class PipelineTimeoutOutageTest {
         assertThat(status).isCompleted();
     }
 
+    @Test
+    void refusesChangesAndServesUnaffectedQueriesWhileJournalDisksHang() {
+        cluster.call(new ClientRequest.Mkdirs("/committed/child", 0755, true));
+        cluster.call(new ClientRequest.Mkdirs("/changed", 0755, true));
+        cluster.runSeconds(2);
+        stallJournalWrites();
+        var uncommittedChange = cluster.submitCall(new ClientRequest.Mkdirs("/changed/child", 0755, true));
+        cluster.runSeconds(20);
+
+        var refusedChange = cluster.submitCall(new ClientRequest.Mkdirs("/refused", 0755, true));
+        var affectedQuery = cluster.submitCall(new ClientRequest.GetFileInfo("/changed/child", false, false, false));
+        var unaffectedQuery =
+                cluster.submitCall(new ClientRequest.GetFileInfo("/committed/child", false, false, false));
+        cluster.runSeconds(1);
+
+        assertThat(uncommittedChange).isNotDone();
+        assertThat(refusedChange).isCompletedExceptionally();
+        assertThat(affectedQuery).isCompletedExceptionally();
+        assertThat(unaffectedQuery).isCompleted();
+        long visibleInodeCount = cluster.getStatus().getInodeCount();
+
+        cluster.runSeconds(OUTAGE_SECONDS);
+        assertThat(cluster.getStatus().getInodeCount()).isEqualTo(visibleInodeCount + 1);
+        cluster.call(new ClientRequest.Mkdirs("/later", 0755, true));
+    }
+
     /** Leaves a record uncommitted, as the writer's own call would. */
     private void hangJournalDisks() {
+        stallJournalWrites();
+        var _ = cluster.submitAdmin(RepairOperations.PROBE_JOURNAL, Empty.getDefaultInstance());
+    }
+
+    private void stallJournalWrites() {
         cluster.nodes
                 .journalMachines
                 .subList(0, 2)
                 .forEach(node -> node.stallWorkerPool("journal-write", Duration.ofSeconds(OUTAGE_SECONDS)));
-        var _ = cluster.submitAdmin(RepairOperations.PROBE_JOURNAL, Empty.getDefaultInstance());
     }
 
     private void runOutage(Outage outage, SimulatedNode active) {
