@@ -13,5 +13,4 @@ The simulator reproduces the failure this way; the benchmark's logs do not show 
 
 **Test.** `InterruptedReportLeaseTest` failed without the fix. `report-storm` was not run again at full scale.
 
-**Still open.** A member whose report connection stalls without closing still counts as reported. An earlier version of the test stalled two members' connections, and the writer lost its lease with the fix too.
-A probe of the members before the recovery would close that gap.
+A member whose report connection stalls without closing still counted as reported, until [4051](4051-lease-lost-behind-stalled-reports.md).

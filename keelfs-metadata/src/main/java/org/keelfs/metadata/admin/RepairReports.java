@@ -128,7 +128,9 @@ public final class RepairReports {
     /** Scans without {@code excludedVolumes} and the volumes that do not answer now. {@code callback} also gets the union of both. */
     void scanBlocks(BitSet excludedVolumes, int maxListedCount, BiConsumer<ReplicationScan, BitSet> callback) {
         probe.findUnconfirmedVolumes(absentVolumes -> {
-            absentVolumes.or(excludedVolumes);
+            excludedVolumes.stream()
+                    .filter(volumeIndex -> probe.isExpected(cluster.roster().getVolume(volumeIndex)))
+                    .forEach(absentVolumes::set);
             repair.scanBlocks(absentVolumes, maxListedCount, scan -> callback.accept(scan, absentVolumes));
         });
     }

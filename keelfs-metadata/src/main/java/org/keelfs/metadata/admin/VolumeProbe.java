@@ -36,7 +36,7 @@ public final class VolumeProbe {
         this.probeSender = probeSender;
     }
 
-    /** Passes the volumes that are neither lost nor confirmed to {@code callback}, unless the epoch ends first. */
+    /** Passes the {@linkplain #isExpected expected} volumes that are not confirmed to {@code callback}, unless the epoch ends first. */
     void findUnconfirmedVolumes(Consumer<BitSet> callback) {
         awaitAnswers(
                 new Probe(
@@ -44,6 +44,14 @@ public final class VolumeProbe {
                         cluster.liveness().getListeningNanos(),
                         cluster.runtime().getClock().nowNanos() + TIMEOUT.toNanos()),
                 callback);
+    }
+
+    /** Returns whether the volume is not declared lost, or is returning: its node has it again. */
+    boolean isExpected(RosterVolume volume) {
+        return !volume.isLost()
+                || isStreaming(volume)
+                || (cluster.liveness().isResponsive(volume.nodeIndex())
+                        && cluster.liveness().hasWorkingVolume(volume));
     }
 
     private void awaitAnswers(Probe probe, Consumer<BitSet> callback) {
@@ -60,7 +68,7 @@ public final class VolumeProbe {
             boolean confirmed = cluster.liveness().isResponsive(node.index()) && hasAnswered(node, probe);
             cluster.roster()
                     .streamVolumes(node)
-                    .filter(volume -> !volume.isLost() && !(confirmed && isStreaming(volume) && !volume.isAbsent()))
+                    .filter(volume -> isExpected(volume) && !(confirmed && isStreaming(volume) && !volume.isAbsent()))
                     .forEach(volume -> volumeIndexes.set(volume.index()));
         }
         callback.accept(volumeIndexes);

@@ -257,6 +257,7 @@ public final class Roster implements DurableState {
                 setPresence(edit.getLost(), Presence.LOST, volume -> !volume.isLost())
                         .forEach(volume -> listeners.forEach(listener -> listener.onVolumeLost(volume)));
             case RETURNED -> setPresence(edit.getReturned(), Presence.PRESENT, _ -> true);
+            case RETURNED_UNCOUNTED -> markReturnedUncounted(edit.getReturnedUncounted());
             case FAILED -> markFailed(edit.getFailed());
             case SERVICE_STATE -> setServiceState(edit.getServiceState());
             case COPY_TARGETS -> {
@@ -441,6 +442,16 @@ public final class Roster implements DurableState {
         changedVolumes.forEach(volume -> newVolumes[volume.index()] = volume);
         volumes = newVolumes;
         return changedVolumes;
+    }
+
+    private void markReturnedUncounted(VolumeSet volumeSet) {
+        RosterVolume[] newVolumes = volumes.clone();
+        for (int index : volumeSet.getVolumeIndexesList()) {
+            RosterVolume volume = volumes[index];
+            newVolumes[index] = new RosterVolume(
+                    index, volume.id(), volume.nodeIndex(), Presence.PRESENT, volume.absenceStartMillis(), false, true);
+        }
+        volumes = newVolumes;
     }
 
     private void markFailed(VolumeSet volumeSet) {

@@ -20,6 +20,7 @@ import org.keelfs.core.report.proto.VolumeStatus;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterVolume.Presence;
@@ -49,6 +50,7 @@ public final class RosterMonitor implements AutoCloseable {
     private final Configuration configuration;
     private final EventLoop applyLoop;
     private final EditLog editLog;
+    private final FeatureVersion featureVersion;
     private final Roster roster;
     private final Liveness liveness;
     private final VolumeAccounting accounting;
@@ -73,6 +75,12 @@ public final class RosterMonitor implements AutoCloseable {
     /** For each volume, the listening time of the last check at which it was streaming, or of the first check. */
     private final LongArrayList lastStreamingNanos = new LongArrayList();
 
+    /**
+     * The volumes whose return waited for the holder digests at the last check. A short count ends before the next one, and then the
+     * volume is never journaled as a possible holder of every block.
+     */
+    private final BitSet volumesAwaitingCount = new BitSet();
+
     private final BitSet silentNodes = new BitSet();
     private Cancellable checkTimer = () -> {};
     private boolean massAbsence;
@@ -84,6 +92,7 @@ public final class RosterMonitor implements AutoCloseable {
             Configuration configuration,
             EventLoop applyLoop,
             EditLog editLog,
+            FeatureVersion featureVersion,
             Roster roster,
             Liveness liveness,
             VolumeAccounting accounting,
@@ -93,6 +102,7 @@ public final class RosterMonitor implements AutoCloseable {
         this.configuration = configuration;
         this.applyLoop = applyLoop;
         this.editLog = editLog;
+        this.featureVersion = featureVersion;
         this.roster = roster;
         this.liveness = liveness;
         this.accounting = accounting;
@@ -279,6 +289,7 @@ public final class RosterMonitor implements AutoCloseable {
         long silenceNanos = liveness.getSilenceTimeout().toNanos();
         IntList absent = new IntArrayList();
         IntList returned = new IntArrayList();
+        IntList returnedUncounted = new IntArrayList();
         while (lastStreamingNanos.size() < roster.getVolumeCount()) {
             lastStreamingNanos.add(nowNanos);
         }
@@ -294,11 +305,20 @@ public final class RosterMonitor implements AutoCloseable {
                 RosterVolume volume = roster.getVolume(node.volumeIndexes().getInt(position));
                 timers.updateReturn(volume);
                 boolean present = volume.presence() == Presence.PRESENT;
-                if (!silent && accounting.getReportState(volume.index()) == ReportState.STREAMING) {
+                boolean streaming = !silent && accounting.getReportState(volume.index()) == ReportState.STREAMING;
+                boolean uncounted =
+                        streaming && accounting.getUncountedVolumes().isDelayingReturn(volume);
+                boolean wasUncounted = volumesAwaitingCount.get(volume.index());
+                volumesAwaitingCount.set(volume.index(), uncounted);
+                if (streaming) {
                     lastStreamingNanos.set(volume.index(), nowNanos);
-                    if ((!present || volume.isOutsideBounds())
-                            && !accounting.getUncountedVolumes().isDelayingReturn(volume)) {
+                    if (!uncounted && (!present || volume.isOutsideBounds())) {
                         returned.add(volume.index());
+                    } else if (uncounted
+                            && wasUncounted
+                            && (!present || volume.failed())
+                            && featureVersion.isAtLeast(FeatureVersion.UNCOUNTED_RETURNS)) {
+                        returnedUncounted.add(volume.index());
                     }
                 } else if (present
                         && (silent || nowNanos - lastStreamingNanos.getLong(volume.index()) >= silenceNanos)) {
@@ -312,6 +332,11 @@ public final class RosterMonitor implements AutoCloseable {
                 affectedNodes.add(nodeIndex);
             }
         }
+        restartDraining(returnedUncounted);
+        appendVolumeEdit(
+                "have returned, and their replicas are being counted",
+                returnedUncounted,
+                RosterEdit.Builder::setReturnedUncounted);
         restartDraining(returned);
         appendVolumeEdit("have returned", returned, RosterEdit.Builder::setReturned);
         appendVolumeEdit("are absent", absent, RosterEdit.Builder::setAbsent);

@@ -6,7 +6,8 @@ package org.keelfs.metadata.membership;
  * @param index dense, permanent, and equal on every server
  * @param absenceStartMillis the roster clock when the absence was journaled
  * @param failed whether a failure is journaled, and no return since; false before feature version 4
- * @param restored whether a restore is journaled, and no return since, so that the volume can hold any block; false before feature version 5
+ * @param restored whether the volume can hold any block, because the holder digests have not counted its replicas since a restore or
+ *     a return; false before feature version 5
  */
 public record RosterVolume(
         int index,

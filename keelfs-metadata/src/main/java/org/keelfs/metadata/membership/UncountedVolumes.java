@@ -33,7 +33,7 @@ public final class UncountedVolumes {
         active = false;
     }
 
-    /** Returns whether the volume's return must wait, so that no prefix of the log has it without its replicas' digests. */
+    /** Returns whether the volume must stay outside the bounds, so that no prefix of the log has it inside without its replicas' digests. */
     synchronized boolean isDelayingReturn(RosterVolume volume) {
         return active && volume.isOutsideBounds() && volumes.get(volume.index());
     }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -40,6 +41,7 @@ public final class VolumeAccounting {
     private final Map<String, NodeReportMessage> barrierAnswersByNodeName = new HashMap<>();
     private final Map<String, Long> probeNumbersByNodeName = new HashMap<>();
     private final Map<Integer, Long> stateChangeStampsByNodeIndex = new ConcurrentHashMap<>();
+    private final Set<Integer> streamingLostVolumes = ConcurrentHashMap.newKeySet();
     private final UncountedVolumes uncountedVolumes = new UncountedVolumes();
     private boolean unaccountedNodesOutdated = true;
 
@@ -54,6 +56,7 @@ public final class VolumeAccounting {
                 }
                 reportedVolumes.clear(volume.index());
                 streamingVolumes.clear(volume.index());
+                streamingLostVolumes.remove(volume.index());
             }
 
             @Override
@@ -97,10 +100,21 @@ public final class VolumeAccounting {
                 && !streamingVolumes.get(volumeIndex);
     }
 
+    /** Returns whether the roster has the volume as present, or as lost although it has reported again. Thread-safe. */
+    public boolean isPresent(RosterVolume volume) {
+        return volume.presence() == RosterVolume.Presence.PRESENT
+                || (volume.isLost() && streamingLostVolumes.contains(volume.index()));
+    }
+
     public void setReportState(int volumeIndex, ReportState state) {
         if (state != getReportState(volumeIndex)) {
             reportedVolumes.set(volumeIndex, state != ReportState.UNREPORTED);
             streamingVolumes.set(volumeIndex, state == ReportState.STREAMING);
+            if (state == ReportState.STREAMING && roster.getVolume(volumeIndex).isLost()) {
+                streamingLostVolumes.add(volumeIndex);
+            } else {
+                streamingLostVolumes.remove(volumeIndex);
+            }
             if (state == ReportState.STREAMING) {
                 purgedVolumes.clear(volumeIndex);
             }

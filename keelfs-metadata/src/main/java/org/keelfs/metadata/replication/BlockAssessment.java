@@ -50,7 +50,7 @@ final class BlockAssessment {
         this(cluster, evidence, new BitSet(0));
     }
 
-    /** Creates an assessment that also takes {@code presumedAbsentVolumes} for absent. */
+    /** Creates an assessment that also takes {@code presumedAbsentVolumes} for absent. A lost one among them is returning. */
     BlockAssessment(ClusterView cluster, RepairEvidence evidence, BitSet presumedAbsentVolumes) {
         this.presumedAbsentVolumes = presumedAbsentVolumes;
         this.cluster = cluster;
@@ -75,7 +75,8 @@ final class BlockAssessment {
         for (int position = 0; position < volumeIndexes.size(); position++) {
             RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
             RosterNode node = cluster.roster().getNode(volume.nodeIndex());
-            boolean present = isPresent(volume, presumedAbsentVolumes) && !deletingNodes.contains(node.index());
+            boolean present =
+                    isPresent(cluster, volume, presumedAbsentVolumes) && !deletingNodes.contains(node.index());
             if (present) {
                 presentNodes.add(node.index());
             }
@@ -95,9 +96,9 @@ final class BlockAssessment {
         return true;
     }
 
-    /** A lost volume is not present either: its replicas stay in the map until a worker has removed them. */
-    static boolean isPresent(RosterVolume volume, BitSet presumedAbsentVolumes) {
-        return volume.presence() == RosterVolume.Presence.PRESENT && !presumedAbsentVolumes.get(volume.index());
+    /** The replicas of a volume that has just been declared lost stay in the map until a worker has removed them. */
+    static boolean isPresent(ClusterView cluster, RosterVolume volume, BitSet presumedAbsentVolumes) {
+        return cluster.accounting().isPresent(volume) && !presumedAbsentVolumes.get(volume.index());
     }
 
     static boolean isLeaving(RosterNode node) {

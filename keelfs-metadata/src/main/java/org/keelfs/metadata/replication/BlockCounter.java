@@ -12,6 +12,7 @@ public final class BlockCounter {
     private final NodeCounts counts;
     private final BitSet presumedAbsentVolumes;
 
+    private final boolean hasUnreportedVolume;
     private final BlockAssessment assessment;
     private final ReplicationScan scan;
 
@@ -27,6 +28,11 @@ public final class BlockCounter {
         this.evidence = evidence;
         this.counts = counts;
         this.presumedAbsentVolumes = presumedAbsentVolumes;
+        hasUnreportedVolume = counts.unaccountedNodeCount() > 0
+                || presumedAbsentVolumes.stream()
+                        .mapToObj(cluster.roster()::getVolume)
+                        .anyMatch(volume ->
+                                volume.isLost() && !cluster.accounting().isPresent(volume));
         assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
         scan = new ReplicationScan(maxListedCount);
     }
@@ -51,7 +57,7 @@ public final class BlockCounter {
             evidence.getOutdatedSlots().add(BlockId.getSlot(blockId));
         }
         RepairPriority priority = assessment.findPriority(counts);
-        scan.addClosedBlock(assessment, priority, counts, cluster.blocks());
+        scan.addClosedBlock(assessment, priority, counts, hasUnreportedVolume, cluster.blocks());
         return priority;
     }
 

@@ -48,7 +48,7 @@ final class HealthyBlockFilter {
                             && node.index() < HolderDigest.MAX_NODE_COUNT
                             && volume.index() < volumeCount
                             && !uncountedVolumes.get(volume.index())
-                            && BlockAssessment.isPresent(volume, presumedAbsentVolumes))
+                            && BlockAssessment.isPresent(cluster, volume, presumedAbsentVolumes))
                     .forEach(volume -> {
                         volumeTable[getTableIndex(volume.index()) + RACK_BIT] = 1L << (node.rackIndex() % Long.SIZE);
                         volumeTable[getTableIndex(volume.index()) + DIGEST_TERM] = HolderDigest.getTerm(node.index());

@@ -4,12 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.NodeHeartbeat;
-import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 
@@ -47,7 +45,9 @@ record PipelineAssessment(
             boolean mayHaveLostReplica = evidence.wasOpenedBeforeStart(blockId)
                     && (!replicas.isEmpty()
                             || cluster.roster()
-                                    .hasVolume(node, volume -> volume.presence() != RosterVolume.Presence.PRESENT));
+                                    .hasVolume(
+                                            node,
+                                            volume -> !cluster.accounting().isPresent(volume)));
             // A writer can record a length before the members' reports of their new replicas arrive.
             boolean isReportOverdue = hasBytes
                     && (evidence.wasOpenedBeforeStart(blockId)
@@ -59,7 +59,7 @@ record PipelineAssessment(
                     .map(classified -> classifyReplica(cluster, presumedAbsentVolumes, classified, mayAwaitNewStamp))
                     .min(Comparator.naturalOrder())
                     .orElseGet(() -> classifyUnreported(
-                            cluster.roster(),
+                            cluster,
                             presumedAbsentVolumes,
                             node,
                             hasLostReplica || isReportOverdue || isRestored || mayHaveLostReplica));
@@ -70,7 +70,12 @@ record PipelineAssessment(
             absentCount += state == MemberState.ABSENT ? 1 : 0;
         }
         // A reader needs the answer of a lost member as much as that of an absent one.
-        boolean hasSilentMember = absentCount > 0 || members.intStream().anyMatch(cluster.roster()::isLost);
+        boolean hasSilentMember = absentCount > 0
+                || members.intStream()
+                        .anyMatch(nodeIndex -> cluster.roster().isLost(nodeIndex)
+                                && !cluster.roster()
+                                        .hasVolume(
+                                                cluster.roster().getNode(nodeIndex), cluster.accounting()::isPresent));
         if (hasSilentMember
                 && !replicas.isEmpty()
                 && !canTellLength(
@@ -137,21 +142,24 @@ record PipelineAssessment(
         RosterVolume volume = cluster.roster().getVolume(classified.replica().volumeIndex());
         boolean isUsable = cluster.locations().isReadable(classified)
                 || (classified.verdict() == Verdict.STALE && mayAwaitNewStamp);
-        if (!isUsable || volume.isLost()) {
-            return MemberState.LOST;
-        }
-        return BlockAssessment.isPresent(volume, presumedAbsentVolumes) ? MemberState.AVAILABLE : MemberState.ABSENT;
+        return isUsable ? classifyVolume(cluster, presumedAbsentVolumes, volume) : MemberState.LOST;
     }
 
     /** Unless {@code expectsReplica} is set, the writer may not have reached the member yet. */
     private static MemberState classifyUnreported(
-            Roster roster, BitSet presumedAbsentVolumes, RosterNode node, boolean expectsReplica) {
-        Predicate<RosterVolume> isPresent = volume -> BlockAssessment.isPresent(volume, presumedAbsentVolumes);
-        if (!expectsReplica && roster.hasVolume(node, isPresent)) {
+            ClusterView cluster, BitSet presumedAbsentVolumes, RosterNode node, boolean expectsReplica) {
+        return cluster.roster()
+                .streamVolumes(node)
+                .map(volume -> classifyVolume(cluster, presumedAbsentVolumes, volume))
+                .filter(state -> state != MemberState.AVAILABLE || !expectsReplica)
+                .min(Comparator.naturalOrder())
+                .orElse(MemberState.LOST);
+    }
+
+    private static MemberState classifyVolume(ClusterView cluster, BitSet presumedAbsentVolumes, RosterVolume volume) {
+        if (BlockAssessment.isPresent(cluster, volume, presumedAbsentVolumes)) {
             return MemberState.AVAILABLE;
         }
-        return roster.hasVolume(node, volume -> !volume.isLost() && !isPresent.test(volume))
-                ? MemberState.ABSENT
-                : MemberState.LOST;
+        return volume.isLost() && !presumedAbsentVolumes.get(volume.index()) ? MemberState.LOST : MemberState.ABSENT;
     }
 }

@@ -91,7 +91,7 @@ public final class ReplicationScan {
         return unreadableBlockCount;
     }
 
-    /** Returns the number of blocks with no current replica, while no node is unaccounted for. */
+    /** Returns the number of blocks with no current replica, while no volume is unaccounted for or returning. */
     public long getLostBlockCount() {
         return lostBlockCount;
     }
@@ -232,7 +232,11 @@ public final class ReplicationScan {
     }
 
     void addClosedBlock(
-            BlockAssessment block, @Nullable RepairPriority priority, NodeCounts counts, BlockTable blocks) {
+            BlockAssessment block,
+            @Nullable RepairPriority priority,
+            NodeCounts counts,
+            boolean hasUnreportedVolume,
+            BlockTable blocks) {
         closedBlockCount++;
 
         if (priority == RepairPriority.CLEANUP) {
@@ -263,7 +267,7 @@ public final class ReplicationScan {
                     block.getCountedRacks(),
                     counts);
         }
-        boolean lost = block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0;
+        boolean lost = block.getReplicaCount() == 0 && !hasUnreportedVolume;
         if (!lost) {
             addSample(underReplicatedBlockIds, block.getBlockId());
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;

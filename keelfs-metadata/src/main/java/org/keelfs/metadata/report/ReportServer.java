@@ -158,6 +158,13 @@ public final class ReportServer implements AutoCloseable {
         return probeNumber;
     }
 
+    /** Like {@link #sendProbe()}, for {@code nodes} only. */
+    public long sendProbe(List<RosterNode> nodes) {
+        long probeNumber = ++lastProbeNumber;
+        nodes.forEach(node -> runOnStream(node, stream -> stream.sendProbe(probeNumber)));
+        return probeNumber;
+    }
+
     /** Closes the report connection of {@code node}. Its volumes are interrupted until it resumes on a new one. */
     public void resetConnection(RosterNode node) {
         runOnStream(node, NodeReportStream::resetConnection);

@@ -88,6 +88,7 @@ final class BlockServices implements AutoCloseable {
                         state.locations(),
                         placement,
                         recovery,
+                        reportServer::sendProbe,
                         repair::tryHoldAppend,
                         repair::mayReopenBlock));
     }

@@ -48,6 +48,7 @@ final class MembershipServices implements AutoCloseable {
                 context.configuration(),
                 applyLoop,
                 editLog,
+                state.features().getVersion(),
                 state.roster(),
                 liveness,
                 accounting,

@@ -187,6 +187,7 @@ public record MetadataState(
                                     CORRELATED,
                                     FAILED,
                                     RETURNED,
+                                    RETURNED_UNCOUNTED,
                                     COPY_TARGETS,
                                     HOLDER_DIGESTS,
                                     REPLICA_BOUNDS,

@@ -163,6 +163,7 @@ public final class ScratchServer implements AutoCloseable {
                         state.locations(),
                         placement,
                         recovery,
+                        _ -> 0,
                         (_, _) -> false,
                         _ -> true));
         ClusterSecret secret = new ClusterSecret(

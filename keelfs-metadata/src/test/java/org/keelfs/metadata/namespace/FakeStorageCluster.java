@@ -68,6 +68,16 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     }
 
     @Override
+    public long sendProbe(int[] members) {
+        return 0;
+    }
+
+    @Override
+    public boolean haveAnsweredProbe(int[] members, long probeNumber) {
+        return true;
+    }
+
+    @Override
     public boolean hasConnectedWriter(int nodeIndex, long blockId) {
         return false;
     }

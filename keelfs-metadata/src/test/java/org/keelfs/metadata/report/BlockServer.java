@@ -177,6 +177,7 @@ public final class BlockServer implements EditLog {
                 configuration,
                 applyLoop,
                 this,
+                blocks.getFeatureVersion(),
                 roster,
                 liveness,
                 accounting,

@@ -22,6 +22,7 @@ final class RecordFormatChecker {
         NamespaceEdit edit = record.getNamespace();
         return record.getFeatureVersion() >= FeatureVersion.V5
                 || record.getRoster().hasHolderDigests()
+                || record.getRoster().hasReturnedUncounted()
                 || record.getRoster().getCopyTargets().getOrderedList().stream()
                         .anyMatch(target -> target.getHolderDigest() != 0)
                 || edit.getCommitObject().getInheritsAccess()

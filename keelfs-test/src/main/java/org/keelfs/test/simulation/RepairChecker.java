@@ -193,7 +193,11 @@ final class RepairChecker {
             check(
                     namedNodes.contains(holder)
                             || isHidden(holder, blockId)
-                            || !hasCountedReplica(reference.state.roster(), holder, blockId, _ -> true),
+                            || !hasCountedReplica(
+                                    reference.state.roster(),
+                                    holder,
+                                    blockId,
+                                    replica -> !mayHoldAnyBlock(holder, replica)),
                     "P3: %s is on %s, but its digest names %s",
                     reference.getVersion(blockId),
                     holder,
@@ -220,6 +224,15 @@ final class RepairChecker {
                 && rosterNode.serviceState() != ServiceState.DRAINING
                 && rosterNode.serviceState() != ServiceState.DECOMMISSIONED
                 && !roster.hasVolume(rosterNode, volume -> volume.isLost() || volume.failed());
+    }
+
+    /** Returns whether the log names the replica's volume as a possible holder of every block, as it does during a slow return. */
+    private boolean mayHoldAnyBlock(SimulatedNode node, DiskReplica replica) {
+        Roster roster = reference.state.roster();
+        RosterNode rosterNode = roster.findNode(node.getName());
+        RosterVolume volume =
+                rosterNode == null ? null : roster.findVolume(rosterNode, cluster.getVolumeId(node, replica.file()));
+        return volume != null && volume.restored();
     }
 
     private boolean isHidden(SimulatedNode node, long blockId) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -28,6 +29,22 @@ class InterruptedReportLeaseTest {
         restartedMembers.forEach(cluster.nodes::startNode);
         cluster.runSeconds(2);
         for (SimulatedNode member : restartedMembers) {
+            finalizeReplica(file, member);
+        }
+        cluster.runSeconds(15);
+
+        assertThat(cluster.simulation.awaitResult(cluster.submitComplete(file, BLOCK_LENGTH)))
+                .isTrue();
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void writerKeepsItsLeaseWhileReportConnectionsStall() throws IOException {
+        OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        for (SimulatedNode member : file.members().subList(1, 3)) {
+            cluster.simulation.getNetwork().stallConnections(member, ReportProtocols.REPORT, Duration.ofSeconds(12));
+        }
+        for (SimulatedNode member : file.members()) {
             finalizeReplica(file, member);
         }
         cluster.runSeconds(15);

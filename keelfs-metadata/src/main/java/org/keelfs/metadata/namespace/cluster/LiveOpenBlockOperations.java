@@ -6,6 +6,8 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
@@ -13,6 +15,7 @@ import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.recovery.BlockRecovery;
@@ -27,6 +30,7 @@ public record LiveOpenBlockOperations(
         ReplicaLocations locations,
         BlockPlacement placement,
         BlockRecovery recovery,
+        ToLongFunction<List<RosterNode>> probeSender,
         BiPredicate<Long, Runnable> appendHolder,
         LongPredicate reopenableBlocks)
         implements OpenBlockOperations {
@@ -54,6 +58,29 @@ public record LiveOpenBlockOperations(
                 && areReportedOrLost(members)
                 && placement.getWritableNodeCount() > current.size();
         return repairable ? current : List.of();
+    }
+
+    @Override
+    public long sendProbe(int[] members) {
+        return probeSender.applyAsLong(
+                Arrays.stream(members).mapToObj(roster::getNode).toList());
+    }
+
+    @Override
+    public boolean haveAnsweredProbe(int[] members, long probeNumber) {
+        return Arrays.stream(members)
+                .mapToObj(roster::getNode)
+                .noneMatch(node -> accounting.getAnsweredProbeNumber(node) < probeNumber && canAnswerProbe(node));
+    }
+
+    /** A node of the previous release cannot. */
+    private boolean canAnswerProbe(RosterNode node) {
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
+        return heartbeat != null
+                && heartbeat.message().getSupportedVersion() >= FeatureVersion.REPORT_PROBES
+                && roster.hasVolume(
+                        node,
+                        volume -> accounting.getReportState(volume.index()) == VolumeAccounting.ReportState.STREAMING);
     }
 
     @Override

@@ -25,6 +25,12 @@ public interface OpenBlockOperations {
      */
     List<ClassifiedReplica> findSurvivingReplicas(long blockId, int[] members);
 
+    /** Sends a probe on the report streams of {@code members}, and returns its number. */
+    long sendProbe(int[] members);
+
+    /** Returns whether the changes that the reporting {@code members} had before the probe {@code probeNumber} are applied. */
+    boolean haveAnsweredProbe(int[] members, long probeNumber);
+
     /** Returns whether the node's latest heartbeat names a pipeline of the block that has not failed. */
     boolean hasConnectedWriter(int nodeIndex, long blockId);
 

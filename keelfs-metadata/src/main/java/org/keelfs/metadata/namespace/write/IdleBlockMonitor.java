@@ -35,6 +35,9 @@ final class IdleBlockMonitor {
     private final Clock clock;
     private final Long2LongMap firstSeenNanosByBlockId = new Long2LongOpenHashMap();
 
+    /** The first probe of the members after each block's timeout. */
+    private final Long2LongMap probeNumbersByBlockId = new Long2LongOpenHashMap();
+
     IdleBlockMonitor(FileBlocks blocks, StorageCluster cluster, LeaseRenewals renewals, Clock clock) {
         this.blocks = blocks;
         this.cluster = cluster;
@@ -47,18 +50,40 @@ final class IdleBlockMonitor {
         long blockId = blocks.findOpenBlock(lease.getInode());
         OptionalLong timeoutNanos = blockId == 0 ? OptionalLong.empty() : findTimeoutNanos(lease, blockId);
         if (timeoutNanos.isEmpty()) {
-            firstSeenNanosByBlockId.remove(blockId);
+            forgetBlock(blockId);
             return false;
         }
         long nowNanos = clock.nowNanos();
         firstSeenNanosByBlockId.putIfAbsent(blockId, nowNanos);
         // A writer can replace a member only while the server takes its calls.
         long elapsedNanos = Math.min(nowNanos - firstSeenNanosByBlockId.get(blockId), renewals.getAvailableNanos());
-        return elapsedNanos >= timeoutNanos.getAsLong();
+        if (elapsedNanos < timeoutNanos.getAsLong()) {
+            probeNumbersByBlockId.remove(blockId);
+            return false;
+        }
+        return confirmReports(blockId);
+    }
+
+    /** No timeout can tell a lost replica from a stalled report stream, so this returns true only once the members have answered a probe. */
+    private boolean confirmReports(long blockId) {
+        int[] members = blocks.getMembers(blockId);
+        if (probeNumbersByBlockId.containsKey(blockId)
+                && cluster.openBlocks().haveAnsweredProbe(members, probeNumbersByBlockId.get(blockId))) {
+            return true;
+        }
+        // The probe is repeated, because the members can change.
+        probeNumbersByBlockId.putIfAbsent(blockId, cluster.openBlocks().sendProbe(members));
+        return false;
+    }
+
+    private void forgetBlock(long blockId) {
+        firstSeenNanosByBlockId.remove(blockId);
+        probeNumbersByBlockId.remove(blockId);
     }
 
     void restartTimeouts() {
         firstSeenNanosByBlockId.clear();
+        probeNumbersByBlockId.clear();
     }
 
     long[] getBlockIds() {
@@ -67,7 +92,7 @@ final class IdleBlockMonitor {
 
     void removeIfClosed(long blockId) {
         if (blocks.findWrittenFile(blockId) == 0) {
-            firstSeenNanosByBlockId.remove(blockId);
+            forgetBlock(blockId);
         }
     }
 
