@@ -235,8 +235,8 @@ public final class BlockPlacement implements AutoCloseable {
         }
     }
 
-    /** A stopping node exits before the next evaluation may have run, so its heartbeat is read directly. */
-    private boolean failsWrites(int nodeIndex) {
+    /** Returns whether a write to the node would fail. A stopping node exits before the next evaluation, so its heartbeat is read directly. */
+    public boolean failsWrites(int nodeIndex) {
         Suspicion suspicion = health.findSuspicion(nodeIndex);
         NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
         return (suspicion != null && suspicion.failsWrites())

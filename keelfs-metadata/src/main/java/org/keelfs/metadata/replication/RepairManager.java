@@ -282,7 +282,8 @@ public final class RepairManager implements AutoCloseable {
         }
         scanNeeded |= evidence.pollLossWitnessed();
         scanNeeded |= nodeCounter.pollRackChangeEnd();
-        refreshNeeded |= getActiveCopyCount() > 0;
+        scanNeeded |= queue.getPostponedCopies().pollNodeRecovery();
+        refreshNeeded |= getActiveCopyCount() > 0 || !queue.getPostponedCopies().isEmpty();
         queue.getCopies().growTotalWindow();
         queue.getCopies().removeExpiredFailures();
         queue.getCopies().sendOrders();
@@ -331,6 +332,7 @@ public final class RepairManager implements AutoCloseable {
 
     private void startScan() {
         drainMonitor.beginScan();
+        queue.getPostponedCopies().clear();
         neededScanRunning = scanNeeded;
         scanNeeded = false;
         purgedSinceScanStart = false;

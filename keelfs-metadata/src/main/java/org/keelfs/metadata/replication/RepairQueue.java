@@ -38,6 +38,7 @@ final class RepairQueue implements AutoCloseable {
     private final HolderTracker holderTracker;
     private final HolderDigestWriter digests;
     private final CopyLog copyLog;
+    private final PostponedCopies postponedCopies;
     private final BlockAssessment assessment;
     private final QueuedSlots queuedSlots;
 
@@ -72,6 +73,7 @@ final class RepairQueue implements AutoCloseable {
         digests = new HolderDigestWriter(
                 cluster, evidence, nodeCounter, holderTracker, copies, editLog, this::enqueueBlock);
         copyLog = new CopyLog(cluster);
+        postponedCopies = new PostponedCopies(cluster, placement);
     }
 
     long getRackMoveCount() {
@@ -80,6 +82,10 @@ final class RepairQueue implements AutoCloseable {
 
     CopyScheduler getCopies() {
         return copies;
+    }
+
+    PostponedCopies getPostponedCopies() {
+        return postponedCopies;
     }
 
     HolderTracker getHolderTracker() {
@@ -257,6 +263,8 @@ final class RepairQueue implements AutoCloseable {
         Attempt attempt = copies.startCopy(assessment, expectedNodes, rackChoice);
         if (attempt == Attempt.STARTED) {
             copyLog.logCopy(assessment, expectedNodes, counts);
+        } else if (attempt == Attempt.IMPOSSIBLE) {
+            postponedCopies.addCopy();
         }
         return attempt;
     }

@@ -113,6 +113,26 @@ class RepairProgressTest {
         assertThat(small.explainBlock(blockId)).contains("3 of 3");
     }
 
+    /** The pause is too short for an absence, so no report follows it. A slow scan is refreshed only after 40 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsAShortPipelineWhenItsOnlyTargetResumes(boolean scansSlowly) throws IOException {
+        ScriptedCluster small = new ScriptedCluster(1, 3, Map.of());
+        if (scansSlowly) {
+            small.awaitActiveServer().setWorkerDelay(Duration.ofSeconds(2), Duration.ofSeconds(2));
+        }
+        small.getStorageNode(2).pause();
+        small.runSeconds(3);
+        long blockId = small.writeFile("/file", 3, 0, 1);
+        small.runSeconds(3);
+        small.assertOrderCounts(0, 0);
+
+        small.getStorageNode(2).resume();
+        small.runSeconds(10);
+
+        assertThat(small.findHolders(blockId)).hasSize(3);
+    }
+
     /** A firewall that has forgotten an idle flow drops its packets, while the node's heartbeats go on. */
     @Test
     void replacesAnOrderConnectionThatDeliversNothing() throws IOException {
