@@ -116,8 +116,20 @@ public final class ReplicaLocations {
 
     /** Returns the distinct nodes that have reported a current replica. */
     public int[] getCurrentNodes(long blockId) {
+        return sampleCurrentNodes(blockId, 0, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #getCurrentNodes}, but only for {@code maxCount} of the replicas, which {@code rotation} selects. */
+    public int[] sampleCurrentNodes(long blockId, int rotation, int maxCount) {
         IntArrayList indexes = new IntArrayList(ReplicaMap.INLINE_COUNT);
         collectCurrentVolumes(blockId, indexes);
+        if (indexes.size() > maxCount) {
+            int[] volumeIndexes = indexes.toIntArray();
+            indexes.size(maxCount);
+            for (int index = 0; index < maxCount; index++) {
+                indexes.set(index, volumeIndexes[Math.floorMod((long) rotation + index, volumeIndexes.length)]);
+            }
+        }
         if (indexes.size() > DistinctIntList.MAX_UNINDEXED_SIZE) {
             indexes.replaceAll(nodeIndexByVolume);
             return DistinctIntList.copyOf(indexes).toIntArray();

@@ -5,11 +5,15 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.table.UndoLog;
@@ -35,6 +39,8 @@ public final class LeaseTable {
     private final Map<String, Holder> holdersByClient = new HashMap<>();
     private final Object2IntOpenHashMap<String> leaseCountsByUser = new Object2IntOpenHashMap<>();
     private final UndoLog undoLog;
+    private volatile RestoreMarks restoreMarks = RestoreMarks.NONE;
+    private int restoredCount;
     private int sentinelInode;
 
     public LeaseTable(UndoLog undoLog) {
@@ -42,7 +48,8 @@ public final class LeaseTable {
     }
 
     public @Nullable Lease findLease(int inode) {
-        return leasesByInode.get(inode);
+        Lease stored = leasesByInode.get(inode);
+        return stored == null ? null : restoreMarks.applyMark(stored);
     }
 
     /** Returns the lease on the lowest inode above {@code inode}, or null. */
@@ -58,17 +65,43 @@ public final class LeaseTable {
         return leaseCountsByUser.getInt(user);
     }
 
-    /** Returns a mutable copy of all leases, in no particular order. */
-    public List<Lease> getLeases() {
-        return new ArrayList<>(leasesByInode.values());
+    /** Returns the number of files that have been open since a restored backup, including deleted ones that are not freed yet. */
+    public int getRestoredCount() {
+        return restoredCount;
     }
 
-    public List<Lease> getRecoveringLeases() {
-        return recoveringInodes.intStream().mapToObj(leasesByInode::get).toList();
+    /** Returns a copy of all leases, in the order of their inodes. */
+    public List<Lease> getLeases() {
+        return captureLeases().get().toList();
+    }
+
+    /** Like {@link #getLeases}, but leaves most of the work to the thread that calls the result. */
+    public Supplier<Stream<Lease>> captureLeases() {
+        List<Lease> storedLeases = new ArrayList<>(leasesByInode.values());
+        RestoreMarks marks = restoreMarks.createCopy();
+        return () -> {
+            storedLeases.sort(Comparator.comparingInt(Lease::getInode));
+            return storedLeases.stream().map(marks::applyMark);
+        };
     }
 
     public long[] getRecoveringInodes() {
-        return recoveringInodes.intStream().asLongStream().toArray();
+        return IntStream.concat(restoreMarks.streamInodes(), recoveringInodes.intStream())
+                .asLongStream()
+                .toArray();
+    }
+
+    /** Sets {@code recovering} and {@code restored} in every lease, without visiting them. It cannot be undone. */
+    public void markAllRestored() {
+        RestoreMarks marks = new RestoreMarks(leasedInodes);
+        marks.clearMark(sentinelInode);
+        restoreMarks = marks;
+        restoredCount = getLeaseCount();
+        recoveringInodes.clear();
+    }
+
+    public void markRestored(Lease lease) {
+        putLease(RestoreMarks.markRestored(lease));
     }
 
     /** Adds a lease, which replaces any other on the same file. */
@@ -88,6 +121,7 @@ public final class LeaseTable {
         if (lease.getRecovering()) {
             recoveringInodes.add(lease.getInode());
         }
+        restoredCount += lease.getRestored() ? 1 : 0;
     }
 
     /** Removes the lease on {@code inode}, if there is one. */
@@ -116,6 +150,12 @@ public final class LeaseTable {
         }
         leasedInodes.clear(lease.getInode());
         recoveringInodes.remove(lease.getInode());
+        if (lease.getRestored() || restoreMarks.isMarked(lease.getInode())) {
+            restoreMarks.clearMark(lease.getInode());
+            if (--restoredCount == 0) {
+                restoreMarks = RestoreMarks.NONE;
+            }
+        }
         holdersByClient.computeIfPresent(
                 lease.getClientName(), (_, holder) -> --holder.leaseCount == 0 ? null : holder);
         if (leaseCountsByUser.addTo(lease.getUser(), -1) == 1) {

@@ -4,7 +4,6 @@ import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
@@ -205,22 +204,19 @@ public final class NamespaceState implements DurableState {
         section.addAllSchedules(schedules.getSchedules());
         section.addAllWatches(changeFeed.getWatches());
         section.addAllReservedBlockIds(fileBlocks.getReservedBlocks());
-        List<Lease> capturedLeases = leases.getLeases();
-        return () -> {
-            capturedLeases.sort(Comparator.comparingInt(Lease::getInode));
-            return ByteSource.concat(
-                    FieldCodec.encodeMessages(NamespaceSection.LEASES_FIELD_NUMBER, () -> capturedLeases.stream()),
-                    ByteSource.wrap(section.build().toByteArray()),
-                    FieldCodec.encodeMessages(
-                            NamespaceSection.OWNERSHIPS_FIELD_NUMBER,
-                            () -> capturedOwnerships.stream()
-                                    .map(ownership -> StoredOwnership.newBuilder()
-                                            .setOwner(ownership.owner())
-                                            .setGroup(ownership.group())
-                                            .build())),
-                    FieldCodec.encodeMessages(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls::get),
-                    FieldCodec.encodeMessages(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas::get));
-        };
+        Supplier<Stream<Lease>> capturedLeases = leases.captureLeases();
+        return () -> ByteSource.concat(
+                FieldCodec.encodeMessages(NamespaceSection.LEASES_FIELD_NUMBER, capturedLeases::get),
+                ByteSource.wrap(section.build().toByteArray()),
+                FieldCodec.encodeMessages(
+                        NamespaceSection.OWNERSHIPS_FIELD_NUMBER,
+                        () -> capturedOwnerships.stream()
+                                .map(ownership -> StoredOwnership.newBuilder()
+                                        .setOwner(ownership.owner())
+                                        .setGroup(ownership.group())
+                                        .build())),
+                FieldCodec.encodeMessages(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls::get),
+                FieldCodec.encodeMessages(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas::get));
     }
 
     @Override

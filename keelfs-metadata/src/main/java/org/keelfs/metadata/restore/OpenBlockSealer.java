@@ -1,7 +1,6 @@
 package org.keelfs.metadata.restore;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -34,6 +33,7 @@ import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.table.RowBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +50,9 @@ final class OpenBlockSealer {
     /** Bounds the records that one task of the apply thread appends. */
     private static final int MAX_FILES_PER_PASS = 4096;
 
+    /** Bounds the leases or blocks that one task examines. The next one continues behind them. */
+    private static final int MAX_CHECKS_PER_PASS = 4 * MAX_FILES_PER_PASS;
+
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
 
     private final RestoredBlocks restored;
@@ -62,12 +65,17 @@ final class OpenBlockSealer {
     private final Queue<Long> waitingBlockIds = new ArrayDeque<>();
 
     /** When each block that an attempt has left open is tried again. */
-    private final Long2LongMap retryNanosByBlockId = new Long2LongOpenHashMap();
+    private final Long2LongLinkedOpenHashMap retryNanosByBlockId = new Long2LongLinkedOpenHashMap();
 
     /** The blocks that are tried again as soon as safe mode ends. */
     private final LongSet blockIdsAwaitingCopy = new LongOpenHashSet();
 
     private int runningCount;
+    private int lastPassInode;
+    /** Every file up to this inode has had an attempt in {@code triedIncarnation}. */
+    private int lastTriedInode;
+
+    private int triedIncarnation;
 
     OpenBlockSealer(
             RestoredBlocks restored,
@@ -85,47 +93,90 @@ final class OpenBlockSealer {
         cluster = restored.cluster();
     }
 
-    /** Returns the leases of the files that have been open since the backup. */
-    List<Lease> findRestoredLeases() {
-        return cluster.leases().getRecoveringLeases().stream()
-                .filter(lease -> lease.getRestored() && namespace.isReachable(lease.getInode()))
-                .toList();
+    /** Returns the number of files that have been open since the backup. A large number includes deleted files that are not freed yet. */
+    int countOpenFiles() {
+        int restoredCount = cluster.leases().getRestoredCount();
+        if (restoredCount == 0 || restoredCount > MAX_FILES_PER_PASS) {
+            return restoredCount;
+        }
+        return (int) Arrays.stream(cluster.leases().getRecoveringInodes())
+                .mapToObj(inode -> cluster.leases().findLease((int) inode))
+                .filter(lease -> lease != null && isOpenSinceBackup(lease))
+                .count();
     }
 
-    /** Returns whether a file has not had its first attempt, and can have it now. */
+    /** Returns whether a file has not had its first attempt, and can have it now. It also returns true until its search has ended. */
     boolean hasUntriedFile() {
-        return trash.isComplete()
-                && findRestoredLeases().stream()
-                        .anyMatch(lease -> !retryNanosByBlockId.containsKey(findOpenBlock(lease)));
+        if (!trash.isComplete()) {
+            return false;
+        }
+        int incarnation = cluster.blocks().getStampCounter().getIncarnation();
+        if (incarnation != triedIncarnation) {
+            triedIncarnation = incarnation;
+            lastTriedInode = 0;
+        }
+        try (RowBudget budget = RowBudget.openPage()) {
+            for (int count = 0; count < MAX_CHECKS_PER_PASS && !budget.isExhausted(); count++) {
+                Lease lease = cluster.leases().findNextLease(lastTriedInode);
+                if (lease == null) {
+                    return false;
+                }
+                if (isOpenSinceBackup(lease) && !retryNanosByBlockId.containsKey(findOpenBlock(lease))) {
+                    return true;
+                }
+                lastTriedInode = lease.getInode();
+            }
+        }
+        return true;
     }
 
-    /** Discards the state of blocks that have been deleted. */
+    /** Continues to discard the state of blocks that have been deleted. */
     void dropDeletedBlocks() {
-        for (long blockId : retryNanosByBlockId.keySet().toLongArray()) {
+        for (int count = Math.min(retryNanosByBlockId.size(), MAX_CHECKS_PER_PASS); count > 0; count--) {
+            long blockId = retryNanosByBlockId.firstLongKey();
+            retryNanosByBlockId.getAndMoveToLast(blockId);
             if (restored.findSealRule(blockId) == null) {
                 dropBlock(blockId);
             }
         }
     }
 
-    /** Starts the attempts that are due, once no volume can hold a replica that is unknown or in its trash. */
+    /** Starts the next attempts that are due, once no volume can hold a replica that is unknown or in its trash. */
     void startPass() {
-        if (runningCount > 0 || !trash.isComplete()) {
+        if (runningCount > 0 || cluster.leases().getRestoredCount() == 0 || !trash.isComplete()) {
             return;
         }
-        findRestoredLeases().stream()
-                .filter(lease -> isDue(findOpenBlock(lease)))
-                .limit(MAX_FILES_PER_PASS)
-                .forEach(lease -> {
-                    long blockId = findOpenBlock(lease);
-                    if (blockId == 0) {
-                        editAppender.accept(NamespaceEdit.newBuilder()
-                                .setClose(CloseEdit.newBuilder().setInode(lease.getInode())));
-                    } else {
-                        waitingBlockIds.add(blockId);
-                    }
-                });
+        try (RowBudget budget = RowBudget.openPage()) {
+            int dueCount = 0;
+            for (int count = 0;
+                    count < MAX_CHECKS_PER_PASS && dueCount < MAX_FILES_PER_PASS && !budget.isExhausted();
+                    count++) {
+                Lease lease = cluster.leases().findNextLease(lastPassInode);
+                lastPassInode = lease == null ? 0 : lease.getInode();
+                if (lease == null) {
+                    break;
+                }
+                if (isOpenSinceBackup(lease) && isDue(findOpenBlock(lease))) {
+                    dueCount++;
+                    queueOrCloseFile(lease);
+                }
+            }
+        }
         startAttempts();
+    }
+
+    private boolean isOpenSinceBackup(Lease lease) {
+        return lease.getRestored() && namespace.isReachable(lease.getInode());
+    }
+
+    private void queueOrCloseFile(Lease lease) {
+        long blockId = findOpenBlock(lease);
+        if (blockId == 0) {
+            editAppender.accept(
+                    NamespaceEdit.newBuilder().setClose(CloseEdit.newBuilder().setInode(lease.getInode())));
+        } else {
+            waitingBlockIds.add(blockId);
+        }
     }
 
     private boolean isDue(long blockId) {
@@ -144,10 +195,17 @@ final class OpenBlockSealer {
                     .mapToInt(ClassifiedReplica::nodeIndex)
                     .distinct()
                     .toArray();
+            runningCount++;
             if (holders.length == 0) {
                 finishAttempt(blockId, Map.of(), List.of());
+                // An attempt visits the whole roster, so one task must not make thousands.
+                cluster.applyLoop().execute(() -> {
+                    runningCount--;
+                    if (restored.editLog().isOpen()) {
+                        startAttempts();
+                    }
+                });
             } else {
-                runningCount++;
                 sendSealOrders(blockId, holders);
             }
         }

@@ -47,7 +47,7 @@ public final class RestoreManager implements AutoCloseable {
 
     /** Returns the number of files that have been open since the restored backup. */
     public int countOpenFiles() {
-        return sealer.findRestoredLeases().size();
+        return sealer.countOpenFiles();
     }
 
     @Override
@@ -66,7 +66,7 @@ public final class RestoreManager implements AutoCloseable {
         SafeModeStatus safeMode = cluster.safeMode().getStatus();
         boolean lacksReplicas = safeMode.coveredBlockCount() < blocks.getClosedBlockCount();
         if (safeMode.rollbackEvidence() != null
-                || !(safeMode.restoring() || lacksReplicas || countOpenFiles() > 0)
+                || !(safeMode.restoring() || lacksReplicas || cluster.leases().getRestoredCount() > 0)
                 || !trash.advanceSurveys()) {
             return;
         }

@@ -1,8 +1,6 @@
 package org.keelfs.metadata.server;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
@@ -100,7 +98,10 @@ public record MetadataState(
                             .getInodes()
                             .setFileIdOffset(
                                     record.getSafeMode().getRollbackOverride().getFileIdOffset());
-                    markRestoredLeases(_ -> true);
+                    if (features.getVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
+                        // Only the incarnation that created a block may write it, so the writers are fenced.
+                        namespace.getLeases().markAllRestored();
+                    }
                     namespace.getChangeFeed().stopWatches();
                     if (features.getVersion().isAtLeast(FeatureVersion.RESTORE_ENDS_TOKENS)) {
                         // The discarded history can have cancelled any of them.
@@ -122,8 +123,11 @@ public record MetadataState(
                             .excludeDivergentIncarnations(namespace.getInodes().getFileIdOffset() != 0);
                 }
                 features.apply(record.getFeatureVersion());
-                if (blocks.getStampCounter().getIncarnation() > 0) {
-                    markRestoredLeases(this::wasOpenAtBackup);
+                if (blocks.getStampCounter().getIncarnation() > 0
+                        && features.getVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
+                    namespace.getLeases().getLeases().stream()
+                            .filter(this::wasOpenAtBackup)
+                            .forEach(namespace.getLeases()::markRestored);
                 }
             }
             case EDIT_NOT_SET -> {
@@ -153,21 +157,6 @@ public record MetadataState(
         }
         apply(record);
         undoLog.endRecord();
-    }
-
-    /** Only the incarnation that created a block may write it, so these writers are fenced, and their blocks sealed. */
-    private void markRestoredLeases(Predicate<Lease> condition) {
-        if (features.getVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS)) {
-            namespace.getLeases().getLeases().stream()
-                    .filter(condition)
-                    .sorted(Comparator.comparingInt(Lease::getInode))
-                    .forEach(lease -> namespace
-                            .getLeases()
-                            .putLease(lease.toBuilder()
-                                    .setRecovering(true)
-                                    .setRestored(true)
-                                    .build()));
-        }
     }
 
     /** Finds the files that a restore before feature version 4 has left open. */

@@ -172,6 +172,16 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     }
 
     @Override
+    public int[] sampleCurrentNodes(long blockId, int rotation, int maxCount) {
+        int[] nodes = getCurrentNodes(blockId);
+        return nodes.length <= maxCount
+                ? nodes
+                : IntStream.range(0, maxCount)
+                        .map(index -> nodes[Math.floorMod((long) rotation + index, nodes.length)])
+                        .toArray();
+    }
+
+    @Override
     public boolean isReplicaInService(long blockId, int nodeIndex) {
         return IntList.of(getCurrentNodes(blockId)).contains(nodeIndex);
     }

@@ -29,6 +29,7 @@ import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.CreateSnapshot;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.DeleteSnapshot;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.ClientRequest.ListSnapshots;
 import org.keelfs.metadata.api.ClientRequest.ReadChanges;
@@ -310,6 +311,24 @@ class TaskBudgetTest extends NamespaceFixture {
         } while (range.storedEvents().isEmpty());
 
         assertThat(range.storedEvents()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/r/f", "/r/.snapshot/s/f"})
+    void opensTheLargestFileAtTheHighestReplication(String path) {
+        writeFile("/r/f", MAX_BLOCK_COUNT * BLOCK_SIZE);
+        call(new CreateSnapshot("/r", "s"));
+        cluster.defaultNodes = IntStream.range(0, 512).toArray();
+        IntStream.range(0, 500).forEach(cluster.silentNodes::add);
+
+        // The second open fills the cache of block lists.
+        for (int openCount = 0; openCount < 2; openCount++) {
+            assertThat(callWithinBudget(new GetBlockLocations(path, 0, Long.MAX_VALUE))
+                            .blocks())
+                    .hasSize(MAX_BLOCK_COUNT)
+                    .allMatch(block -> block.nodes().size() == 10
+                            && Integer.parseInt(block.nodes().getFirst().name()) >= 500);
+        }
     }
 
     private static List<String> createPaths(String prefix, int count) {

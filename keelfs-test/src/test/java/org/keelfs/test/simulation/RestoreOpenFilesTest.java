@@ -6,6 +6,7 @@ import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,10 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.editlog.EditRecords;
+import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.server.MetadataState;
+import org.keelfs.metadata.table.RowBudget;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -78,6 +82,44 @@ class RestoreOpenFilesTest extends RestoreFixture {
         assertFile("/file", blockId, BLOCK_LENGTH, 3);
         cluster.assertClosedWithLength("/unwritten", 0);
         cluster.assertClosedWithLength("/empty", 0);
+    }
+
+    /** Each file costs a thousand row accesses, so that a few thousand stand for the limit of open files. */
+    @Test
+    void closesManyOpenFilesInBoundedTasks() {
+        cluster = new ScriptedCluster(1, 3, Map.of(), 1 << 20);
+        int fileCount = 4500;
+        for (int index = 0; index < fileCount; index++) {
+            cluster.call(new ClientRequest.Create("/open/" + index, 0644, JAVA_CLIENT, true, false, true, 3, 1 << 20));
+        }
+        String directory = "/d".repeat(Limits.MAX_PATH_DEPTH - 2);
+        cluster.call(new ClientRequest.Mkdirs(directory, 0755, true));
+        cluster.call(new ClientRequest.Rename2("/open", directory + "/d", false, false));
+        createBackup().restoreJournal(cluster.nodes);
+        cluster.runSeconds(5);
+        MetadataState state = cluster.nodes
+                .findServer(cluster.awaitActiveServer())
+                .getInstance()
+                .getState();
+
+        var _ = cluster.submitAdmin(
+                AdminOperation.SAFE_MODE,
+                SafeModeRequest.newBuilder()
+                        .setAction(SafeModeRequest.Action.OVERRIDE_ROLLBACK)
+                        .build());
+        long deadlineNanos =
+                cluster.simulation.nowNanos() + Duration.ofMinutes(5).toNanos();
+        while (state.safeMode().isOn()) {
+            try (RowBudget budget = RowBudget.open(Long.MAX_VALUE)) {
+                cluster.simulation.step();
+                assertThat(budget.getAccessCount())
+                        .as("row accesses of one task")
+                        .isLessThan(1_000_000);
+            }
+            assertThat(cluster.simulation.nowNanos()).isLessThan(deadlineNanos);
+        }
+
+        assertThat(state.namespace().getOpenFileCount()).isZero();
     }
 
     /** Go and Rust record no length, so only a replica shows whether the block had synced bytes. */

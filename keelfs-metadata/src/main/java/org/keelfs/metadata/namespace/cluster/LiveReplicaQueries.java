@@ -48,6 +48,11 @@ public record LiveReplicaQueries(
     }
 
     @Override
+    public int[] sampleCurrentNodes(long blockId, int rotation, int maxCount) {
+        return locations.sampleCurrentNodes(blockId, rotation, maxCount);
+    }
+
+    @Override
     public boolean isReplicaInService(long blockId, int nodeIndex) {
         return locations.getReplicas(blockId).stream()
                 .anyMatch(classified -> classified.nodeIndex() == nodeIndex

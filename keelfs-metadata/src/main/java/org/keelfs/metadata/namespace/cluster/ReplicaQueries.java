@@ -24,6 +24,9 @@ public interface ReplicaQueries {
     /** Returns the nodes with a current replica of a closed block (I7), in a new array. */
     int[] getCurrentNodes(long blockId);
 
+    /** Returns at most {@code maxCount} of those nodes, which {@code rotation} selects, and at least one if there is any. Thread-safe. */
+    int[] sampleCurrentNodes(long blockId, int rotation, int maxCount);
+
     /** Returns whether the node has a current replica of the block on a volume that is not known to be out of service. */
     boolean isReplicaInService(long blockId, int nodeIndex);
 

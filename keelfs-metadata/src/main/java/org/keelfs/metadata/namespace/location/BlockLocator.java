@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockTokenSource;
@@ -34,6 +35,11 @@ import org.keelfs.metadata.proto.ServiceState;
 
 /** Builds the block locations in replies. It lists only current replicas, and never calls a block missing too early. */
 public final class BlockLocator {
+    /** The locations that the blocks of one file share. 10,000 blocks with 512 replicas would exceed the response size of Hadoop's client. */
+    private static final int MAX_FILE_LOCATION_COUNT = 100_000;
+
+    private static final int MIN_BLOCK_LOCATION_COUNT = 10;
+
     private record BlockPosition(BlockVersion block, long offset) {}
 
     private final NamespaceState state;
@@ -67,8 +73,8 @@ public final class BlockLocator {
         if (InodeTable.isView(file)) {
             return selectRange(blocks.listViewBlocks(file), offset, endOffset).stream()
                     .map(BlockPosition::block)
-                    .filter(block -> blocks.findWrittenFile(block.blockId()) == 0
-                            && cluster.replicas().getCurrentNodes(block.blockId()).length == 0)
+                    .filter(block ->
+                            blocks.findWrittenFile(block.blockId()) == 0 && !hasCurrentReplica(block.blockId()))
                     .findFirst()
                     .orElse(null);
         }
@@ -77,7 +83,7 @@ public final class BlockLocator {
         for (int index = inodes.getBlockCount(file); index > 0 && blockId != 0; index--) {
             blockEndOffset += blocks.getLength(blockId);
             if (blockEndOffset > offset) {
-                if (!blocks.isOpen(blockId) && cluster.replicas().getCurrentNodes(blockId).length == 0) {
+                if (!blocks.isOpen(blockId) && !hasCurrentReplica(blockId)) {
                     return blocks.getVersion(blockId);
                 }
                 if (blockEndOffset >= endOffset) {
@@ -89,13 +95,29 @@ public final class BlockLocator {
         return null;
     }
 
-    /** Returns for each IP address the indexes of the closed blocks that have a replica there, but not their first. */
+    private boolean hasCurrentReplica(long blockId) {
+        return cluster.replicas().sampleCurrentNodes(blockId, 0, 1).length > 0;
+    }
+
+    private static int getMaxLocationCount(int blockCount) {
+        return Math.max(MIN_BLOCK_LOCATION_COUNT, MAX_FILE_LOCATION_COUNT / Math.max(1, blockCount));
+    }
+
+    /**
+     * Returns for each IP address the indexes of the closed blocks that have a replica there, but not their first. It omits the blocks
+     * with more holders than a reply lists.
+     */
     Map<String, IntList> indexByOtherHosts(List<LocatedBlock> locatedBlocks) {
         Map<String, IntList> indexesByHost = new HashMap<>();
         for (int index = 0; index < locatedBlocks.size(); index++) {
             LocatedBlock block = locatedBlocks.get(index);
             String firstHost = block.nodes().getFirst().host();
-            for (int node : cluster.replicas().getCurrentNodes(block.block().blockId())) {
+            int maxCount = getMaxLocationCount(locatedBlocks.size());
+            int[] nodes = cluster.replicas().sampleCurrentNodes(block.block().blockId(), 0, maxCount + 1);
+            if (nodes.length > maxCount) {
+                continue;
+            }
+            for (int node : nodes) {
                 if (!cluster.nodes().getLocation(node).host().equals(firstHost)) {
                     indexesByHost
                             .computeIfAbsent(cluster.nodes().getIpAddress(node), _ -> new IntArrayList())
@@ -189,7 +211,8 @@ public final class BlockLocator {
         }
         long lastBlockId = blocks.getLastBlock(file);
         long lastOffset = blocks.getLastBlockOffset(file);
-        LocatedBlock lastBlock = locateBlock(lastBlockId, lastOffset, context, tokenSource);
+        int maxCount = getMaxLocationCount(blockCount);
+        LocatedBlock lastBlock = locateBlock(lastBlockId, lastOffset, maxCount, context, tokenSource);
         List<LocatedBlock> locatedBlocks = new ArrayList<>(Math.min(blockCount, 16));
         long blockOffset = 0;
         long blockId = blocks.getFirstBlock(file);
@@ -199,7 +222,9 @@ public final class BlockLocator {
             long blockEndOffset = blockOffset + blocks.getLength(blockId);
             if (blockEndOffset > offset || !locatedBlocks.isEmpty()) {
                 locatedBlocks.add(
-                        blockId == lastBlockId ? lastBlock : locateBlock(blockId, blockOffset, context, tokenSource));
+                        blockId == lastBlockId
+                                ? lastBlock
+                                : locateBlock(blockId, blockOffset, maxCount, context, tokenSource));
             }
             blockOffset = blockEndOffset;
             blockId = blocks.getNextBlock(blockId);
@@ -230,12 +255,13 @@ public final class BlockLocator {
         if (allBlocks.isEmpty()) {
             return new LocatedBlocks(inodes.getFileId(view), 0, false, List.of(), null, false);
         }
+        int maxCount = getMaxLocationCount(allBlocks.size());
         Function<BlockPosition, LocatedBlock> locator = position -> new LocatedBlock(
                 position.block(),
                 position.offset(),
                 position.block().generation() == 0
                         ? List.of()
-                        : locateBlock(position.block().blockId(), position.offset(), context, tokenSource)
+                        : locateBlock(position.block().blockId(), position.offset(), maxCount, context, tokenSource)
                                 .nodes(),
                 tokenSource == BlockTokenSource.NONE ? tokenSource : prefixTokens);
         long length = inodes.getLength(view);
@@ -264,17 +290,42 @@ public final class BlockLocator {
         return range;
     }
 
-    /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */
+    /** Locates a block that {@link #indexByOtherHosts} has listed, with all its holders. */
     LocatedBlock locateBlock(long blockId, long offset, CallContext context, BlockTokenSource tokenSource) {
+        return locateBlock(blockId, offset, Integer.MAX_VALUE, context, tokenSource);
+    }
+
+    /** Returns at most {@code maxCount} holders of a closed block. Silent ones are among them only if too few others exist. */
+    private int[] selectHolders(long blockId, int rotation, int maxCount) {
+        int[] sample = cluster.replicas().sampleCurrentNodes(blockId, rotation, maxCount);
+        if (sample.length < maxCount
+                || Arrays.stream(sample)
+                                .filter(node -> !cluster.nodes().isSilent(node))
+                                .count()
+                        > sample.length / 2) {
+            return sample;
+        }
+        int[] nodes = cluster.replicas().getCurrentNodes(blockId);
+        return IntStream.concat(
+                        Arrays.stream(nodes).filter(node -> !cluster.nodes().isSilent(node)),
+                        Arrays.stream(nodes).filter(cluster.nodes()::isSilent))
+                .distinct()
+                .limit(maxCount)
+                .toArray();
+    }
+
+    /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */
+    private LocatedBlock locateBlock(
+            long blockId, long offset, int maxCount, CallContext context, BlockTokenSource tokenSource) {
         if (blocks.isOpen(blockId)) {
             return new LocatedBlock(blocks.getVersion(blockId), offset, locateMembers(blockId), tokenSource);
         }
-        int[] nodes = cluster.replicas().getCurrentNodes(blockId);
+        int rotation = Long.hashCode(context.clientIdLow() + blockId) + context.callId();
+        int[] nodes = selectHolders(blockId, rotation, maxCount);
         List<NodeLocation> locations = new ArrayList<>(nodes.length);
         int localCount = 0;
         int healthyCount = 0;
         int responsiveCount = 0;
-        int rotation = Long.hashCode(context.clientIdLow() + blockId) + context.callId();
         for (int index = 0; index < nodes.length; index++) {
             int node = nodes[Math.floorMod((long) rotation + index, nodes.length)];
             NodeLocation location = cluster.nodes().getLocation(node);

@@ -55,6 +55,8 @@ import org.keelfs.metadata.namespace.tree.Usage;
 
 /** The calls that only read. None of them updates an access time. {@link ConcurrentQueries} runs some on other threads. */
 public final class QueryCalls {
+    /** In the page of a listing, a block counts once for each this many of its replicas. */
+    private static final int LOCATIONS_PER_BLOCK = 32;
 
     private final NamespaceState state;
     private final DirectoryTree tree;
@@ -216,7 +218,8 @@ public final class QueryCalls {
                     request.needLocations(),
                     request.needOpenBlock()));
             if (request.needLocations() && !inodes.isDirectory(child)) {
-                blockBudget -= inodes.getBlockCount(child);
+                blockBudget -=
+                        inodes.getBlockCount(child) * Math.ceilDiv(inodes.getReplication(child), LOCATIONS_PER_BLOCK);
             }
         }
         return Optional.of(new DirectoryListing(entries, followingCount - hiddenCount - entries.size()));

@@ -225,7 +225,10 @@ public final class LeaseManager {
     /** Another writer can have opened {@code file} since the check began. */
     private void addIfRecovering(long file) {
         Lease lease = leases.findLease((int) file);
-        if (lease != null && lease.getRecovering()) {
+        // The restore seals an open block, and there can be a million of them.
+        if (lease != null
+                && lease.getRecovering()
+                && !(lease.getRestored() && blocks.findOpenBlock(lease.getInode()) != 0)) {
             addIfDue(lease);
         }
     }
