@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.HeartbeatSettings;
@@ -25,6 +26,11 @@ import org.slf4j.LoggerFactory;
 public final class HealthMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+    /**
+     * One record joins up to 10,000 files (I3), and takes the successor as long. So that time is no reason for a handover. A file takes
+     * about 20 µs, and several times that with a long name in a snapshot.
+     */
+    private static final long NANOS_PER_JOINED_FILE = 150_000;
 
     private final NodeRuntime runtime;
     private final Configuration configuration;
@@ -36,7 +42,7 @@ public final class HealthMonitor implements AutoCloseable {
     private volatile @Nullable Subject subject;
 
     /** What is replaced when the server reloads its state. */
-    private record Subject(Journal journal, StorageContacts nodes) {}
+    private record Subject(Journal journal, StorageContacts nodes, LongSupplier joinedFileCount) {}
 
     public HealthMonitor(NodeRuntime runtime, Configuration configuration, int serverIndex, EventLoop applyLoop) {
         this.serverIndex = serverIndex;
@@ -55,10 +61,11 @@ public final class HealthMonitor implements AutoCloseable {
     }
 
     /** Starts measuring a new copy of the state. */
-    public void monitorState(Journal journal, Roster roster, Liveness liveness) {
+    public void monitorState(Journal journal, Roster roster, Liveness liveness, LongSupplier joinedFileCount) {
         subject = new Subject(
                 journal,
-                new StorageContacts(roster, liveness, configuration.get(HeartbeatSettings.INTERVAL), SAMPLE_INTERVAL));
+                new StorageContacts(roster, liveness, configuration.get(HeartbeatSettings.INTERVAL), SAMPLE_INTERVAL),
+                joinedFileCount);
     }
 
     /** Watches the runtime's event loop called {@code name}. Its timers overtake queued tasks, so only one long task delays them. */
@@ -70,7 +77,8 @@ public final class HealthMonitor implements AutoCloseable {
                 configuration
                         .get(JournalSettings.ELECTION_TIMEOUT)
                         .multipliedBy(5)
-                        .dividedBy(4));
+                        .dividedBy(4),
+                this::getGrantedNanos);
     }
 
     /** Watches a network thread, whose probe waits behind all queued tasks. Thread-safe. */
@@ -94,6 +102,11 @@ public final class HealthMonitor implements AutoCloseable {
     @Override
     public void close() {
         timers.forEach(Cancellable::cancel);
+    }
+
+    private long getGrantedNanos() {
+        Subject current = subject;
+        return current == null ? 0 : current.joinedFileCount().getAsLong() * NANOS_PER_JOINED_FILE;
     }
 
     private Runnable withSubject(Consumer<Subject> task) {

@@ -32,7 +32,12 @@ final class ThreadWatchdog {
 
     /** Watches {@code thread}, which may use {@code maxBusyTime} of processor time before it runs a new task. Thread-safe. */
     void watchThread(String name, Executor thread, Duration maxBusyTime) {
-        threads.add(new WatchedThread(name, thread, maxBusyTime.toNanos()));
+        watchThread(name, thread, maxBusyTime, () -> 0);
+    }
+
+    /** The same. A task may use as many further nanoseconds as {@code grantedNanos} grows by while it runs. */
+    void watchThread(String name, Executor thread, Duration maxBusyTime, LongSupplier grantedNanos) {
+        threads.add(new WatchedThread(name, thread, maxBusyTime.toNanos(), grantedNanos));
     }
 
     /** Returns the name of a stuck thread. One thread calls it {@link #CHECKS_PER_TIMEOUT} times in each timeout. */
@@ -54,7 +59,7 @@ final class ThreadWatchdog {
 
     /** Returns whether a thread called {@code name} was stuck at the last check because of its processor time. */
     boolean isBusy(String name) {
-        return threads.stream().anyMatch(thread -> thread.name.equals(name) && thread.busyNanos > thread.maxBusyNanos);
+        return threads.stream().anyMatch(thread -> thread.name.equals(name) && thread.isBusy());
     }
 
     private final class WatchedThread {
@@ -63,6 +68,8 @@ final class ThreadWatchdog {
         private final String name;
         private final Executor executor;
         private final long maxBusyNanos;
+        private final LongSupplier grantedNanos;
+        private volatile long probedGrantNanos;
         private volatile @Nullable LongSupplier cpuClock;
         private volatile boolean probePending;
         private long lastCpuNanos;
@@ -72,7 +79,8 @@ final class ThreadWatchdog {
         private int idleCheckCount;
         private int overdueCheckCount;
 
-        WatchedThread(String name, Executor executor, long maxBusyNanos) {
+        WatchedThread(String name, Executor executor, long maxBusyNanos, LongSupplier grantedNanos) {
+            this.grantedNanos = grantedNanos;
             this.name = name;
             this.executor = executor;
             this.maxBusyNanos = maxBusyNanos;
@@ -100,11 +108,16 @@ final class ThreadWatchdog {
 
         boolean isStuck() {
             return (idleCheckCount >= CHECKS_PER_TIMEOUT && !mayAwaitPool)
-                    || busyNanos > maxBusyNanos
+                    || isBusy()
                     || overdueCheckCount >= MAX_OVERDUE_CHECK_COUNT;
         }
 
+        boolean isBusy() {
+            return busyNanos > maxBusyNanos + Math.max(0, grantedNanos.getAsLong() - probedGrantNanos);
+        }
+
         private void runProbe() {
+            probedGrantNanos = grantedNanos.getAsLong();
             if (cpuClock == null) {
                 cpuClock = cpuClockFactory.get();
             }

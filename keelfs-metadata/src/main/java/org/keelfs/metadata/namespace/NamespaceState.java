@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +63,7 @@ public final class NamespaceState implements DurableState {
     private final StampedLock editLock = new StampedLock();
 
     private final UndoLog undoLog;
+    private final AtomicLong joinedFileCount = new AtomicLong();
     private int firstFeatureVersion;
     private CallOutcome lastOutcome = new CallOutcome(0, 0, 0, 0);
 
@@ -98,6 +100,11 @@ public final class NamespaceState implements DurableState {
         if (record.hasS3Registry()) {
             s3Registry.apply(record.getS3Registry());
             return;
+        }
+        int sourceCount = record.getNamespace().getConcat().getSourcesCount()
+                + record.getNamespace().getCommitObject().getSourcesCount();
+        if (sourceCount > 1) {
+            joinedFileCount.addAndGet(sourceCount);
         }
         boolean recordsEvents = changeFeed.hasWatches();
         if (recordsEvents) {
@@ -164,6 +171,11 @@ public final class NamespaceState implements DurableState {
     public boolean needsReclaim() {
         return snapshots.getCatalog().getNextDeletedId() != 0
                 || (tree.getNextDiscarded() != 0 && retention.canReclaim());
+    }
+
+    /** Returns the number of sources of all concats and multipart uploads whose records have begun to be applied. Thread-safe. */
+    public long getJoinedFileCount() {
+        return joinedFileCount.get();
     }
 
     public int getOpenFileCount() {

@@ -100,7 +100,9 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 context.serverIndex(),
                 context.dataDirectory(),
                 this);
-        server.getHealthMonitor().monitorState(journal, state.roster(), standingServices.getLiveness());
+        server.getHealthMonitor()
+                .monitorState(
+                        journal, state.roster(), standingServices.getLiveness(), state.namespace()::getJoinedFileCount);
         state.features().getVersion().addListener(() -> context.getApplyLoop().execute(this::publishFeatureVersion));
     }
 

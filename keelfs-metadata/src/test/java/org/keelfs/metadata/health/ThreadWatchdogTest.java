@@ -47,6 +47,27 @@ class ThreadWatchdogTest {
         assertThat(checkCount).isEqualTo(expectedCheckCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 34", "true, 14"})
+    void extendsOnlyTheTaskThatWasGrantedTime(boolean grantedToEarlierTask, int expectedCheckCount) {
+        long[] grantedNanos = {0};
+        ThreadWatchdog granting = new ThreadWatchdog(() -> () -> cpuNanos);
+        granting.watchThread("apply", probes::add, Duration.ofMillis(300), () -> grantedNanos[0]);
+        granting.checkThreads();
+        grantedNanos[0] = grantedToEarlierTask ? Duration.ofMillis(500).toNanos() : 0;
+        probes.removeLast().run();
+        grantedNanos[0] = Duration.ofMillis(500).toNanos();
+        granting.checkThreads();
+
+        int checkCount = 0;
+        do {
+            cpuNanos += Duration.ofMillis(25).toNanos();
+            checkCount++;
+        } while (granting.checkThreads().isEmpty());
+
+        assertThat(checkCount).isEqualTo(expectedCheckCount);
+    }
+
     /** The rows are a blocked thread, one in an endless loop, and one with a small share of a busy processor. */
     @ParameterizedTest
     @CsvSource({"0, 10, false", "25, 14, true", "1, 80, false"})

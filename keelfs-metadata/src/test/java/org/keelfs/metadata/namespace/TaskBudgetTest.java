@@ -18,11 +18,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ChangeRange;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.AllowSnapshots;
+import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
+import org.keelfs.metadata.api.ClientRequest.CheckUpload;
+import org.keelfs.metadata.api.ClientRequest.CommitObject;
 import org.keelfs.metadata.api.ClientRequest.CompareSnapshots;
 import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
@@ -30,17 +35,27 @@ import org.keelfs.metadata.api.ClientRequest.CreateSnapshot;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.DeleteSnapshot;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.ClientRequest.ListSnapshots;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ClientRequest.ReadChanges;
 import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.ScheduleSnapshots;
+import org.keelfs.metadata.api.ClientRequest.SetOwner;
+import org.keelfs.metadata.api.ClientRequest.SetQuota;
+import org.keelfs.metadata.api.ClientRequest.SetReplication;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
+import org.keelfs.metadata.api.ClientRequest.StartUpload;
+import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.feed.proto.ReadChangesRequest;
 import org.keelfs.metadata.namespace.events.ChangeFeed;
+import org.keelfs.metadata.s3.proto.CommitObjectRequest;
+import org.keelfs.metadata.s3.proto.ObjectName;
+import org.keelfs.metadata.s3.proto.StartUploadRequest;
 import org.keelfs.metadata.schedule.proto.SnapshotSchedule.Rule;
 import org.keelfs.metadata.table.NativeTableMemory;
 import org.keelfs.metadata.table.RowBudget;
@@ -129,6 +144,7 @@ class TaskBudgetTest extends NamespaceFixture {
 
         callWithinBudget(new Concat(paths.getFirst(), paths.subList(1, paths.size())));
 
+        assertThat(image.namespace().getJoinedFileCount()).isEqualTo(MAX_BLOCK_COUNT - 1);
         assertThat(getBlocks("/r/.snapshot/s0/d0/f1")).hasSize(1);
         reclaimWithinBudget();
     }
@@ -329,6 +345,83 @@ class TaskBudgetTest extends NamespaceFixture {
                     .allMatch(block -> block.nodes().size() == 10
                             && Integer.parseInt(block.nodes().getFirst().name()) >= 500);
         }
+    }
+
+    @Test
+    void changesTheLargestFileBetweenSnapshots() {
+        writeFile("/r/f", MAX_BLOCK_COUNT * BLOCK_SIZE);
+        takeSnapshots(
+                20, index -> callWithinBudget(new SetReplication("/r/f", index % 2 == 0 ? Limits.MAX_REPLICATION : 1)));
+
+        callWithinBudget(new Truncate("/r/f", BLOCK_SIZE, WRITER));
+        callWithinBudget(new GetListing("/r/.snapshot/s7", ByteString.EMPTY, true));
+        callWithinBudget(new Delete("/r/f", false));
+        IntStream.range(0, 20).forEach(index -> callWithinBudget(new DeleteSnapshot("/r", "s" + index)));
+        reclaimWithinBudget();
+
+        assertThat(image.blocks().getBlockCount()).isZero();
+    }
+
+    @Test
+    void changesTheDeepestPathWithAQuotaAndAFullAclAtEachLevel() {
+        List<AclEntry> entries = IntStream.range(0, 2 * 28)
+                .mapToObj(index -> new AclEntry(index % 2 == 0, AclEntry.Type.USER, "user" + index / 2, 7))
+                .toList();
+        call(new ChangeAcl("/r", ChangeAcl.Operation.MODIFY_ENTRIES, entries));
+        call(new CreateSnapshot("/r", "empty"));
+        user = "user27";
+        String directory = "/r" + "/d".repeat(Limits.MAX_PATH_DEPTH - 2);
+        callWithinBudget(new Mkdirs(directory, 0777, true));
+        user = SUPERUSER;
+        for (String path = directory; !path.isEmpty(); path = path.substring(0, path.length() - 2)) {
+            call(new SetQuota(path, 1 << 20, 1L << 40));
+        }
+        call(new CreateSnapshot("/r", "deep"));
+
+        user = "user27";
+        callWithinBudget(createRequest(directory + "/f", false));
+        callWithinBudget(new AddBlock(directory + "/f", 0, WRITER, null, List.of()));
+        callWithinBudget(new Rename2(directory + "/f", directory + "/g", false, false));
+        callWithinBudget(new GetContentSummary("/r"));
+        callWithinBudget(new Rename2("/r/d", "/r/e", false, false));
+        callWithinBudget(new Delete("/r/e", true));
+        reclaimWithinBudget();
+    }
+
+    @Test
+    void deletesTheMostDirectoriesWithAQuotaAndAnOwnerOfTheirOwn() {
+        for (String path : createPaths("/r/d/", Limits.MAX_OWNERSHIP_COUNT)) {
+            makeDirectory(path, 0755);
+            call(new SetQuota(path, 10, 1L << 40));
+            call(new SetOwner(path, "owner" + path.substring("/r/d/".length()), null));
+            discardRecords();
+        }
+
+        callWithinBudget(new GetContentSummary("/r"));
+        callWithinBudget(new Delete("/r/d", true));
+        reclaimWithinBudget();
+
+        runTasksUntil(() -> !image.namespace().getOwnerships().isHalfFull());
+    }
+
+    @Test
+    void commitsAnObjectOfTheMostPartsInASnapshot() {
+        addBucket("/r");
+        ObjectName name =
+                ObjectName.newBuilder().setDirectory("/r").setKey("key").build();
+        CommitObjectRequest.Builder commit = CommitObjectRequest.newBuilder().setName(name);
+        call(new StartUpload(StartUploadRequest.newBuilder().setName(name).build()));
+        String stagingDirectory = call(new CheckUpload(commit.build())).getStagingDirectory();
+        for (String path : createPaths(stagingDirectory + "/", MAX_BLOCK_COUNT)) {
+            writeFile(path, 1);
+            commit.addSourceFileIds(getStatus(path).fileId());
+        }
+        call(new CreateSnapshot("/r", "s"));
+
+        callWithinBudget(new CommitObject(commit.build()));
+
+        assertThat(getBlocks("/r/key")).hasSize(MAX_BLOCK_COUNT);
+        assertThat(image.namespace().getJoinedFileCount()).isEqualTo(MAX_BLOCK_COUNT);
     }
 
     private static List<String> createPaths(String prefix, int count) {

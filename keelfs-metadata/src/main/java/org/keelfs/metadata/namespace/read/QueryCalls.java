@@ -166,6 +166,10 @@ public final class QueryCalls {
         return held ? null : listing;
     }
 
+    static int getBlockWeight(int replication) {
+        return Math.ceilDiv(replication, LOCATIONS_PER_BLOCK);
+    }
+
     static boolean lacksRemainingCount(DirectoryListing listing) {
         return listing.remainingCount() < 0;
     }
@@ -218,8 +222,7 @@ public final class QueryCalls {
                     request.needLocations(),
                     request.needOpenBlock()));
             if (request.needLocations() && !inodes.isDirectory(child)) {
-                blockBudget -=
-                        inodes.getBlockCount(child) * Math.ceilDiv(inodes.getReplication(child), LOCATIONS_PER_BLOCK);
+                blockBudget -= inodes.getBlockCount(child) * getBlockWeight(inodes.getReplication(child));
             }
         }
         return Optional.of(new DirectoryListing(entries, followingCount - hiddenCount - entries.size()));

@@ -142,7 +142,7 @@ final class SnapshotListings {
                 statuses.add(status);
                 blockBudget -= status.locations() == null
                         ? 0
-                        : status.locations().blocks().size();
+                        : status.locations().blocks().size() * QueryCalls.getBlockWeight(status.replication());
             }
         }
         return statuses;
