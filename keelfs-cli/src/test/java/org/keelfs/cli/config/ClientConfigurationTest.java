@@ -24,7 +24,7 @@ import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.hdfs.datanode.ClientDatanodeService;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
-import org.keelfs.sim.junit.ExpectedToFail;
+import org.keelfs.hdfs.transfer.ReplicaAccess;
 
 class ClientConfigurationTest {
     /** Hadoop's write timeout runs while a flush or close waits for a block that safe mode refuses. */
@@ -75,15 +75,12 @@ class ClientConfigurationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The open of a file that is being written fails if every member always exceeds client.data-timeout",
-            failure = "expected: 1000L but was: -1L")
     void readerGetsTheLengthOfAnOpenBlockFromASlowMember() throws IOException {
         var client = createClientConfiguration();
         // A length that the server has decided needs no replica.
         ExtendedBlock block = new ExtendedBlock("", 1, ~1000L, 1);
-        RpcProtocol protocol =
-                ClientDatanodeService.createProtocol(null, CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
+        RpcProtocol protocol = ClientDatanodeService.createProtocol(
+                new ReplicaAccess(null, null, _ -> true), CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
         EventLoopGroup eventLoops = NettyTransport.createGroup("member", 1);
         try (RpcServer member = new RpcServer(
                 eventLoops, new InetSocketAddress("127.0.0.1", 0), Configuration.of(Map.of()), List.of(protocol))) {

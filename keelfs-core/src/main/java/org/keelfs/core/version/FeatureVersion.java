@@ -46,6 +46,9 @@ public final class FeatureVersion {
     /** The journal records retried and conditional S3 requests by their invocation ids. */
     public static final int S3_INVOCATIONS = V5;
 
+    /** An open of libhdfs3 that lacks the location of its first block is journaled under a second key. */
+    public static final int FIRST_BLOCK_OPENS = V5;
+
     /** A watch stores for how much serving time it has had no reader. */
     public static final int WATCH_IDLE_TIMES = V5;
 

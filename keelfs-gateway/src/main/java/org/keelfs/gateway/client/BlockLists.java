@@ -10,12 +10,22 @@ import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfoWithStorage;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 
 /**
  * Bounds the heap of block lists. A download keeps every block of its file, and Hadoop decodes 2 KB for each, most of it
  * copies of the same nodes. Thread-safe.
  */
-final class BlockLists {
+public final class BlockLists {
+    /** The {@code length} bytes of a file from {@code offset}. */
+    public record ByteRange(long offset, long length) {}
+
+    /** The bytes that a thread reads from a stream, while it does. */
+    public static final ScopedValue<ByteRange> CURRENT_READ = ScopedValue.newInstance();
+
+    /** Lies beyond the end of every file. */
+    private static final ByteRange EMPTY_RANGE = new ByteRange(GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH, 1);
+
     private static final Semaphore DECODE_PERMITS = new Semaphore(8, true);
 
     /** The reply for an open file can wait for a silent storage node, which must not delay other files. */
@@ -27,21 +37,37 @@ final class BlockLists {
     private BlockLists() {}
 
     /**
-     * Makes two calls of {@code retryingServer}, whose attempts must run {@link #sendAttempt}. They cannot share an
+     * Makes several calls of {@code retryingServer}, whose attempts must run {@link #sendAttempt}. They cannot share an
      * attempt, because a router gives a slow call's reply only to a retry with the same call id.
      */
     static LocatedBlocks fetchBlocks(ClientProtocol retryingServer, String path, long offset, long length)
             throws IOException {
-        // A router holds the request for an unreported block. This one waits without a permit.
-        boolean open = retryingServer
-                .getBlockLocations(path, offset, Math.min(length, 1))
-                .isUnderConstruction();
-        if (open) {
+        if (awaitNeededBlocks(retryingServer, path, offset, length).isUnderConstruction()) {
             // The permit covers the retries, because a router keeps the reply of a slow call only briefly.
             return fetchWithPermit(OPEN_FILE_PERMITS.get(path), retryingServer, path, offset, length);
         }
         return ScopedValue.where(CURRENT_PERMITS, DECODE_PERMITS)
                 .call(() -> retryingServer.getBlockLocations(path, offset, length));
+    }
+
+    /**
+     * Waits, without a permit, for the unreported blocks that the caller needs. A stream's open needs none, and the server grants it
+     * at once. A stream that opens its file again during a read needs the blocks of that read.
+     */
+    private static LocatedBlocks awaitNeededBlocks(ClientProtocol server, String path, long offset, long length)
+            throws IOException {
+        if (offset != 0 || length != GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH) {
+            return server.getBlockLocations(path, offset, Math.min(length, 1));
+        }
+        ByteRange range = CURRENT_READ.orElse(EMPTY_RANGE);
+        LocatedBlocks located = server.getBlockLocations(path, range.offset(), range.length());
+        // The server holds a request only if every block of its range is unreported.
+        for (LocatedBlock block : located.getLocatedBlocks()) {
+            if (block.getLocations().length == 0) {
+                var _ = server.getBlockLocations(path, block.getStartOffset(), 1);
+            }
+        }
+        return located;
     }
 
     /** Sends one attempt to {@code server}. The permits that all closed files share are not held between attempts. */

@@ -17,6 +17,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.io.IOUtils;
 import org.eclipse.jetty.io.Content;
 import org.keelfs.core.PoolIds;
+import org.keelfs.gateway.client.BlockLists;
 import org.keelfs.gateway.client.FileChecks;
 import org.keelfs.gateway.http.TransferFailures;
 
@@ -81,14 +82,14 @@ public final class Download implements Closeable {
         byte[] buffer = new byte[(int) Math.min(byteCount, BUFFER_BYTES)];
         if (byteCount == buffer.length) {
             // A positional read asks the storage node for these bytes only, and keeps its connection.
-            readFromCluster(() -> input.readFully(offset, buffer));
+            readFromCluster(offset, buffer.length, () -> input.readFully(offset, buffer));
             Content.Sink.write(sink, true, ByteBuffer.wrap(buffer));
             return;
         }
         input.seek(offset);
         for (long remainingBytes = byteCount; remainingBytes > 0; ) {
             int chunkBytes = (int) Math.min(remainingBytes, buffer.length);
-            readFromCluster(() -> IOUtils.readFully(input, buffer, 0, chunkBytes));
+            readFromCluster(input.getPos(), chunkBytes, () -> IOUtils.readFully(input, buffer, 0, chunkBytes));
             remainingBytes -= chunkBytes;
             Content.Sink.write(sink, remainingBytes == 0, ByteBuffer.wrap(buffer, 0, chunkBytes));
         }
@@ -99,9 +100,13 @@ public final class Download implements Closeable {
         input.close();
     }
 
-    private static void readFromCluster(IORunnable read) throws IOException {
+    private static void readFromCluster(long offset, int byteCount, IORunnable read) throws IOException {
         try {
-            read.run();
+            var _ = ScopedValue.where(BlockLists.CURRENT_READ, new BlockLists.ByteRange(offset, byteCount))
+                    .call(() -> {
+                        read.run();
+                        return byteCount;
+                    });
         } catch (IOException e) {
             throw TransferFailures.recordFailure(e);
         }

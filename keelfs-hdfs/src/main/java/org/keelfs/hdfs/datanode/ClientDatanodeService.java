@@ -50,7 +50,7 @@ public final class ClientDatanodeService {
                 .addMethod(
                         "getReplicaVisibleLength",
                         GetReplicaVisibleLengthRequestProto.parser(),
-                        (call, request) -> workers.execute(() -> service.sendVisibleLength(call, request.getBlock())))
+                        (call, request) -> service.handleLengthRequest(call, request.getBlock(), workers))
                 .addMethod(
                         "getDatanodeInfo",
                         GetDatanodeInfoRequestProto.parser(),
@@ -86,17 +86,31 @@ public final class ClientDatanodeService {
                 .build();
     }
 
-    private void sendVisibleLength(RpcCall call, ExtendedBlockProto block) {
+    /** A length that needs no disk does not queue behind calls that wait for one. */
+    private void handleLengthRequest(RpcCall call, ExtendedBlockProto block, Executor workers) {
         if (replicas.envelopes() != null && !call.getUser().equals(getHolderName(block.getBlockId()))) {
             call.fail(new ClientException(
                     ErrorKind.INVALID_TOKEN, "The token was not issued for block " + block.getBlockId()));
             return;
         }
+        OptionalLong decidedLength = VisibleLengths.decodeDecidedLength(block.getNumBytes());
+        OptionalLong length = decidedLength.isPresent() ? decidedLength : replicas.peekVisibleLength(block);
+        if (length.isPresent() && length.getAsLong() >= block.getNumBytes()) {
+            sendLength(call, length.getAsLong());
+        } else {
+            workers.execute(() -> sendVisibleLength(call, block));
+        }
+    }
+
+    private static void sendLength(RpcCall call, long length) {
+        call.respond(() -> GetReplicaVisibleLengthResponseProto.newBuilder()
+                .setLength(length)
+                .build());
+    }
+
+    private void sendVisibleLength(RpcCall call, ExtendedBlockProto block) {
         try {
-            long length = getVisibleLength(replicas, block);
-            call.respond(() -> GetReplicaVisibleLengthResponseProto.newBuilder()
-                    .setLength(length)
-                    .build());
+            sendLength(call, getVisibleLength(replicas, block));
         } catch (IOException e) {
             boolean retriable = e instanceof ReplicaException refusal && refusal.getReason() == Reason.NOT_READY;
             call.fail(retriable ? RETRY_CLASS_NAME : IOException.class.getName(), e.toString());

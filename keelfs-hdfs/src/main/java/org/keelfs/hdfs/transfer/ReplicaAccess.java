@@ -143,6 +143,14 @@ public record ReplicaAccess(
         return store.getVisibleLength(block.getBlockId(), block.getGenerationStamp());
     }
 
+    /** Like {@link ReplicaStore#peekVisibleLength}, for a replica that passes the read gate. */
+    public OptionalLong peekVisibleLength(ExtendedBlockProto block) {
+        Replica replica = store.findReplica(block.getBlockId());
+        return replica != null && readGate.test(replica)
+                ? store.peekVisibleLength(block.getBlockId(), block.getGenerationStamp())
+                : OptionalLong.empty();
+    }
+
     private static ReplicaException createReadGateRefusal(Replica replica) {
         return new ReplicaException(Reason.NOT_READY, "No active metadata server has accepted " + replica);
     }

@@ -170,6 +170,11 @@ public enum ClientProfile {
         return this == JAVA || this == CONFIGURED_JAVA;
     }
 
+    /** Returns whether a stream waits for an unreported block in a request for only that block, so that its opens need not wait. */
+    public boolean waitsForSingleBlocks() {
+        return this == GATEWAY;
+    }
+
     /** Returns whether the client is known to retry a retryable error for at least ten minutes. */
     public boolean retriesForMinutes() {
         return this == CONFIGURED_JAVA;

@@ -194,7 +194,7 @@ public final class FileBlocks {
     }
 
     /** Returns whether the last applied record has at least {@code featureVersion}. */
-    boolean isAtLeast(int featureVersion) {
+    public boolean isAtLeast(int featureVersion) {
         return blocks.getFeatureVersion().isAtLeast(featureVersion);
     }
 

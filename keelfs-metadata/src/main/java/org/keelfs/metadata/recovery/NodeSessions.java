@@ -21,6 +21,9 @@ public final class NodeSessions implements AutoCloseable {
     private final ClusterView cluster;
     private final Map<Integer, Session> sessionsByNode = new ConcurrentHashMap<>();
 
+    /** The periods that began when a volume left service or returned, by their continuity ids. They are not published. */
+    private final Map<Integer, Session> periodsByNode = new ConcurrentHashMap<>();
+
     private Cancellable pollTimer = () -> {};
 
     NodeSessions(ClusterView cluster) {
@@ -39,12 +42,15 @@ public final class NodeSessions implements AutoCloseable {
         });
     }
 
-    /** Returns the session id of the node's process if that is known to be older than {@code stamp}, and has reported no volume outage, or 0. Thread-safe. */
+    /** Returns the continuity id of the node if its process and its last volume outage are known to be older than {@code stamp}, or 0. Thread-safe. */
     public long findSessionBefore(int nodeIndex, long stamp) {
         Session session = sessionsByNode.get(nodeIndex);
         NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
         if (heartbeat != null && heartbeat.message().getContinuityInterrupted()) {
-            return 0;
+            session = periodsByNode.get(nodeIndex);
+            if (session == null || session.sessionId() != heartbeat.message().getContinuityId()) {
+                return 0;
+            }
         }
         // A discarded history can have deleted the replicas of a block from before a restore.
         boolean restored = StampCounter.getIncarnation(stamp)
@@ -55,6 +61,9 @@ public final class NodeSessions implements AutoCloseable {
     /** Records that the node's process is older than the next stamp. */
     public void recordSession(int nodeIndex) {
         NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
+        if (heartbeat != null && heartbeat.message().getContinuityId() != 0) {
+            recordPeriod(nodeIndex, heartbeat.message().getContinuityId());
+        }
         Session session = sessionsByNode.get(nodeIndex);
         if (heartbeat == null
                 || (session != null
@@ -71,6 +80,14 @@ public final class NodeSessions implements AutoCloseable {
     @Override
     public void close() {
         pollTimer.cancel();
+    }
+
+    private void recordPeriod(int nodeIndex, long continuityId) {
+        Session period = periodsByNode.get(nodeIndex);
+        if (period == null || period.sessionId() != continuityId) {
+            long startStamp = cluster.blocks().getStampCounter().getLastStamp();
+            periodsByNode.put(nodeIndex, new Session(continuityId, startStamp, /* published= */ false));
+        }
     }
 
     private void recordAllSessions() {

@@ -7,10 +7,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
@@ -171,12 +175,37 @@ class BlockLocationsTest extends NamespaceFixture {
     }
 
     @Test
-    void refusesAnOpenWithoutTheFirstBlockToLibhdfs3AndIfNoBlockIsReported() {
+    void refusesAnOpenIfNoBlockIsReported() {
         GetBlockLocations open = prepareOpenWithoutFirstBlock();
-        assertFails(RETRIABLE, submit(new CallContext(user, 5, 6, 1, -1, "host-1"), open));
-
         cluster.nodesByBlock.put(getBlocks("/f").getLast().blockId(), new int[0]);
+
         assertRefused(RETRIABLE, open);
+        assertFails(RETRIABLE, submit(createContext().withProfile(ClientProfile.OTHER), open));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GATEWAY", "OTHER"})
+    void grantsEveryOpenWithoutTheFirstBlockToAGatewayAndLibhdfs3(ClientProfile profile) {
+        GetBlockLocations open = prepareOpenWithoutFirstBlock();
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(call(createContext().withProfile(profile), open).blocks())
+                    .extracting(block -> block.nodes().size())
+                    .containsExactly(0, 3);
+        }
+        assertFails(RETRIABLE, submit(createContext().withProfile(profile), new GetBlockLocations("/f", 0, 1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusesAReplacementToLibhdfs3AfterAnOpenWithoutTheFirstBlock(int replacementLength) {
+        GetBlockLocations open = prepareOpenWithoutFirstBlock();
+        call(createContext().withProfile(ClientProfile.OTHER), open);
+        cluster.safeMode = false;
+        writeFile("/f", replacementLength);
+        failOver();
+
+        assertFails(ErrorKind.IO, submit(createContext().withProfile(ClientProfile.OTHER), open));
     }
 
     @Test

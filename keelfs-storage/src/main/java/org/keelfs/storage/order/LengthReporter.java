@@ -33,7 +33,7 @@ public record LengthReporter(ReplicaStore store, Predicate<Replica> readGate, Lo
         }
         OptionalLong acknowledgedLength = store.getVisibleLength(blockId, minStamp);
         // Read after the length, so that a length which a recovery has finalized never passes for an acknowledged one.
-        Replica replica = store.findReplica(blockId);
+        Replica replica = store.findVisibleReplica(blockId, minStamp);
         if (acknowledgedLength.isEmpty()) {
             try (ReplicaReader reader = store.openClientReader(blockId, minStamp)) {
                 Replica stored = reader.getReplica();

@@ -239,7 +239,7 @@ public final class OrderExecutor {
 
     private Consumer<OrderResult> addSessionId(Consumer<OrderResult> callback) {
         return result -> callback.accept(result.toBuilder()
-                .setContinuousSessionId(store.hasServedContinuously() ? sessionId.getAsLong() : 0)
+                .setContinuousSessionId(store.getContinuityId(sessionId.getAsLong()))
                 .build());
     }
 

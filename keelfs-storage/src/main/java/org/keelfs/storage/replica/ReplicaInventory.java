@@ -23,8 +23,11 @@ public interface ReplicaInventory {
     /** Registers a listener for all later events. */
     void addListener(InventoryListener listener);
 
-    /** Returns whether no volume has been out of service, and no replica file has disappeared, in this process. */
-    default boolean hasServedContinuously() {
-        return true;
+    /**
+     * Returns the id of the present period in which no volume has left service or returned. The first is {@code sessionId}, the id of
+     * this process. Returns 0 once a replica file has disappeared, because that can return at any time.
+     */
+    default long getContinuityId(long sessionId) {
+        return sessionId;
     }
 }

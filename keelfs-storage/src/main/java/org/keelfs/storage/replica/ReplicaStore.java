@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All replicas of one storage node. Thread-safe. The methods declared here block on a disk, so they run
@@ -59,6 +60,19 @@ public interface ReplicaStore extends ReplicaInventory {
      * open; or nothing if it is {@linkplain FencedReplica#restarted restarted}, so that this is unknown.
      */
     OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException;
+
+    /** Like {@link #getVisibleLength}, but it waits for no disk, and returns nothing unless the replica is open in its pipeline. */
+    default OptionalLong peekVisibleLength(long blockId, long minStamp) {
+        return OptionalLong.empty();
+    }
+
+    /**
+     * Like {@link #findReplica}, for a caller whose block has the stamp {@code minStamp}. If a recovery has finalized the replica under
+     * a later stamp, this returns what readers saw before, as far as that is known.
+     */
+    default @Nullable Replica findVisibleReplica(long blockId, long minStamp) {
+        return findReplica(blockId);
+    }
 
     /**
      * The first step of block recovery: stops the writer, and refuses every writer whose stamp is below

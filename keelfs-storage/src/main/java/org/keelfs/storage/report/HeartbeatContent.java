@@ -44,8 +44,11 @@ public record HeartbeatContent(
                 .setNamespaceId(positionStore.getNamespaceId())
                 .setHighestPosition(positionStore.getPosition())
                 .setDataPath(dataPath.get())
-                .setContinuityInterrupted(!inventory.hasServedContinuously())
                 .setTransferCount(transferCount.getAsInt());
+        long continuityId = inventory.getContinuityId(sessionId);
+        if (continuityId != sessionId) {
+            heartbeat.setContinuityInterrupted(true).setContinuityId(continuityId);
+        }
         if (startStamp.get() != Long.MAX_VALUE) {
             heartbeat.setStartStamp(startStamp.get());
         }

@@ -46,6 +46,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     private final NodeStateStore nodeState;
     private final VolumeChooser chooser;
     private final VolumeContinuity continuity;
+    private final RecentRecoveries recentRecoveries = new RecentRecoveries();
     private final AtomicLong copyCount = new AtomicLong();
 
     private DiskReplicaStore(NodeRuntime runtime, Configuration configuration) {
@@ -216,14 +217,33 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
-    public OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException {
-        // A writer holds the block's lock while it syncs, which can outlast a reader's timeout.
+    public OptionalLong peekVisibleLength(long blockId, long minStamp) {
         OpenReplica written = catalog.findOpenReplica(blockId);
         if (written != null
                 && written.getVolume().isServing()
                 && written.toReplica().generationStamp() >= minStamp
                 && !written.isRestarted()) {
             return OptionalLong.of(written.getVisibleLength());
+        }
+        return OptionalLong.empty();
+    }
+
+    @Override
+    public @Nullable Replica findVisibleReplica(long blockId, long minStamp) {
+        Replica listed = inventory.findReplica(blockId);
+        return listed == null ? null : getVisibleReplica(listed, minStamp);
+    }
+
+    private Replica getVisibleReplica(Replica listed, long minStamp) {
+        return Objects.requireNonNullElse(recentRecoveries.findVisibleReplica(listed, minStamp), listed);
+    }
+
+    @Override
+    public OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException {
+        // A writer holds the block's lock while it syncs, which can outlast a reader's timeout.
+        OptionalLong writtenLength = peekVisibleLength(blockId, minStamp);
+        if (writtenLength.isPresent()) {
+            return writtenLength;
         }
         try (var _ = catalog.lockBlock(blockId)) {
             catalog.requireNoUnreadableFile(blockId);
@@ -232,7 +252,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
                     deletion == null ? catalog.getUsableReplica(blockId, minStamp, Long.MAX_VALUE) : deletion.replica();
             OpenReplica open = deletion == null ? catalog.findOpenReplica(blockId) : deletion.openReplica();
             if (open == null) {
-                return OptionalLong.of(replica.length());
+                return OptionalLong.of(getVisibleReplica(replica, minStamp).length());
             }
             return open.isRestarted() ? OptionalLong.empty() : OptionalLong.of(open.getVisibleLength());
         }
@@ -331,7 +351,12 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
             }
             try (DiskFile file = catalog.openFile(replica, Disk.OpenMode.WRITE)) {
                 OpenReplica open = reopenReplica(replica, file);
-                return changeReplica(open, () -> open.saveFinalized(file, recoveryStamp, length));
+                long visibleLength = replica.state() == ReplicaState.OPEN ? open.getVisibleLength() : replica.length();
+                Replica finalized = changeReplica(open, () -> open.saveFinalized(file, recoveryStamp, length));
+                if (!open.isRestarted()) {
+                    recentRecoveries.addRecovery(replica, visibleLength, finalized);
+                }
+                return finalized;
             }
         }
     }
@@ -432,8 +457,8 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
-    public boolean hasServedContinuously() {
-        return !continuity.isInterrupted() && !catalog.hasDetectedMissingFile();
+    public long getContinuityId(long sessionId) {
+        return catalog.hasDetectedMissingFile() ? 0 : sessionId + continuity.getInterruptionCount();
     }
 
     @Override

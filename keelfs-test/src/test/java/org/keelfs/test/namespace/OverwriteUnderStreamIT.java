@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
@@ -11,8 +12,13 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,6 +54,7 @@ import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.gateway.HttpGateway;
 import org.keelfs.reference.client.ClientDriver;
 import org.keelfs.reference.client.ClientKind;
 import org.keelfs.reference.client.ClientSession;
@@ -612,19 +619,56 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
+    void gatewayReadsReportedBlockAndWaitsForAnUnreportedFirstBlock() throws Exception {
+        Path path = new Path("/gateway-first-unreported");
+        try (FileSystem fileSystem = createFileSystem(1);
+                HttpGateway gateway = new HttpGateway(
+                        cluster.getConfiguration(),
+                        createConfiguration(1),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        List.of());
+                HttpClient http = HttpClient.newHttpClient()) {
+            writeFileWithUnreportedFirstBlock(fileSystem, path);
+            HttpRequest.Builder request = HttpRequest.newBuilder(
+                            URI.create("http://127.0.0.1:" + gateway.getPort() + "/files" + path))
+                    .timeout(Duration.ofMinutes(2));
+            var wholeFile = http.sendAsync(request.build(), BodyHandlers.ofByteArray());
+            request.header("Range", "bytes=-" + BLOCK_BYTES);
+            try {
+                for (int index = 0; index < 2; index++) {
+                    assertThat(http.send(request.build(), BodyHandlers.ofByteArray())
+                                    .body())
+                            .hasSize(BLOCK_BYTES)
+                            .containsOnly(OLD_BYTE);
+                }
+                // This outlasts the 12 attempts of the gateway's stream.
+                await().during(Duration.ofSeconds(3)).until(() -> !wholeFile.isDone());
+            } finally {
+                cluster.startAll();
+            }
+
+            assertThat(wholeFile.get().body()).hasSize(FILE_BYTES).containsOnly(OLD_BYTE);
+        }
+    }
+
+    private static void writeFileWithUnreportedFirstBlock(FileSystem fileSystem, Path path) throws IOException {
+        List<LocatedBlock> blocks;
+        do {
+            writeFile(fileSystem, path, OLD_BYTE);
+            try (HdfsDataInputStream stream = (HdfsDataInputStream) fileSystem.open(path)) {
+                blocks = stream.getAllBlocks();
+            }
+        } while (getHolder(blocks.getFirst()).equals(getHolder(blocks.getLast())));
+        cluster.kill(getHolder(blocks.getFirst()));
+        cluster.restart("metadata-0", "metadata-1");
+        cluster.waitUntilWritable();
+    }
+
+    @Test
     void streamReadsReportedBlockAndWaitsForAnUnreportedFirstBlock() throws Exception {
         Path path = new Path("/first-unreported");
         try (FileSystem fileSystem = createFileSystem(1)) {
-            List<LocatedBlock> blocks;
-            do {
-                writeFile(fileSystem, path, OLD_BYTE);
-                try (HdfsDataInputStream stream = (HdfsDataInputStream) fileSystem.open(path)) {
-                    blocks = stream.getAllBlocks();
-                }
-            } while (getHolder(blocks.getFirst()).equals(getHolder(blocks.getLast())));
-            cluster.kill(getHolder(blocks.getFirst()));
-            cluster.restart("metadata-0", "metadata-1");
-            cluster.waitUntilWritable();
+            writeFileWithUnreportedFirstBlock(fileSystem, path);
             Configuration configuration = new Configuration(fileSystem.getConf());
             // A router holds each attempt for at least 0.5 s, which outlasts the wait for late reports.
             configuration.setInt("dfs.client.retry.max.attempts", 20);

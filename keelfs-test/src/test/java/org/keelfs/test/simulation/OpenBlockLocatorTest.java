@@ -158,19 +158,42 @@ class OpenBlockLocatorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "An open file is unreadable while its recovery has finalized one member and cannot make a second replica",
-            failure = "reads from the only running member during a recovery")
     void readsFromTheOnlyRunningMemberDuringARecovery() throws IOException {
         writeAcknowledgedReplicas(5000, 0, 1, 2);
         stopNodes(1, 2);
-        cluster.getStore(cluster.getStorageNode(0)).fenceReplica(blockId, stamp + 1);
-        cluster.getStore(cluster.getStorageNode(0)).finalizeRecovery(blockId, stamp + 1, 5000);
+        finalizeRecovery(0, stamp + 1, 5000);
 
-        assertThat(locateBlock().nodes())
-                .as("reads from the only running member during a recovery")
-                .isNotEmpty();
+        assertThat(requestLength(locateBlock())).isEqualTo(5000);
+        assertReadable(0, 5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void hidesUnacknowledgedBytesThatUncommittedRecoveriesHaveFinalized(int recordedLength) throws IOException {
+        recordLength(recordedLength);
+        writeAcknowledgedReplicas(3000, 1, 2);
+        cluster.writeReplica(cluster.getStorageNode(0), file.block(), 5000).markAcknowledged(3000);
+        stopNodes(1, 2);
+
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            finalizeRecovery(0, stamp + attempt, 5000);
+            assertThat(requestLength(locateBlock())).isEqualTo(3000);
+        }
+        assertThat(cluster.getStore(cluster.getStorageNode(0)).getVisibleLength(blockId, stamp + 2))
+                .as("after the commit")
+                .hasValue(5000);
+
+        restartNodes(0);
+        assertThat(locateBlock().nodes()).isEmpty();
+    }
+
+    @Test
+    void givesNoLengthFromARestartedReplicaThatARecoveryHasFinalized() throws IOException {
+        writeRestartedReplica(0, 5000);
+        stopNodes(1, 2);
+        finalizeRecovery(0, stamp + 1, 5000);
+
+        assertThat(locateBlock().nodes()).isEmpty();
     }
 
     @Test
@@ -471,6 +494,40 @@ class OpenBlockLocatorTest {
                 .isNotEmpty();
     }
 
+    /** The two members that answer hold the same as in {@link #readsTheBlockOfAFanOutWriterWhileOneMemberIsSilent}. */
+    @Test
+    void hidesBytesOfAFanOutWriterThatARecoveryOnTheSilentMemberDrops() throws IOException {
+        markFanOutWriter();
+        writeAcknowledgedReplicas(1000, 0, 1);
+        writeAcknowledgedReplicas(500, 2);
+        cluster.getStorageNode(2).pause();
+        assertThat(locateBlock().nodes()).isEmpty();
+
+        cluster.getStorageNode(2).resume();
+        stopNodes(0);
+        deleteReplica(1);
+        cluster.runSeconds(5);
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(20);
+
+        cluster.assertClosedWithLength("/file", 500);
+    }
+
+    /** The same answers as in {@link #readsAfterCrashInFirstPacketOfAppend}, for which 1,000 bytes can be too few. */
+    @Test
+    void hidesBytesOfAnAppendThatARecoveryWithoutTheirOnlyHolderDrops() throws IOException {
+        startAppend(GO_CLIENT);
+        appendBytes(5000, 0);
+        restartNodes(0, 1, 2);
+        assertThat(locateBlock().nodes()).isEmpty();
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(20);
+
+        cluster.assertClosedWithLength("/file", 1000);
+    }
+
     @Test
     void namesThePrecedingBlockInTheStatusWhileTheOpenBlockIsEmpty() throws IOException {
         for (SimulatedNode member : file.members()) {
@@ -547,6 +604,11 @@ class OpenBlockLocatorTest {
             writer.sync();
         }
         restartNodes(node);
+    }
+
+    private void finalizeRecovery(int node, long recoveryStamp, long length) throws IOException {
+        cluster.getStore(cluster.getStorageNode(node)).fenceReplica(blockId, recoveryStamp);
+        cluster.getStore(cluster.getStorageNode(node)).finalizeRecovery(blockId, recoveryStamp, length);
     }
 
     private void deleteReplica(int node) throws IOException {

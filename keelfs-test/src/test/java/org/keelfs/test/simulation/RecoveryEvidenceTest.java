@@ -288,10 +288,6 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "The recovery of an unused Go append waits for a dead member if the others had volume outages before the append",
-            failure = "closes an unused append on members whose volumes returned before it")
     void closesAnUnusedAppendOnMembersWhoseVolumesReturnedBeforeIt() throws IOException {
         interruptVolumesOfLaterMembers();
         startAppend(GO_CLIENT);
@@ -302,6 +298,17 @@ class RecoveryEvidenceTest {
         assertThat(cluster.call(new ClientRequest.IsFileClosed("/file")))
                 .as("closes an unused append on members whose volumes returned before it")
                 .isTrue();
+    }
+
+    @Test
+    void distrustsMembersWhoseVolumesReturnedBothBeforeAndAfterAnAppend() throws IOException {
+        interruptVolumesOfLaterMembers();
+        startAppend(GO_CLIENT);
+        appendAndSync(cluster.getStorageNode(0));
+        interruptVolumesOfLaterMembers();
+        cluster.getStorageNode(0).crash();
+
+        assertRecoveryWaitsForStoppedMembers();
     }
 
     @Test

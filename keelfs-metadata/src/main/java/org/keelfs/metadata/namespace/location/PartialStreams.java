@@ -4,6 +4,7 @@ import static org.keelfs.metadata.namespace.PartialOpenTable.NO_VERSION;
 
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.HashCommon;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -60,9 +61,37 @@ public final class PartialStreams {
 
     public LocatedBlocks locateBlocks(int file, GetBlockLocations request, CallContext context) throws ClientException {
         ReaderKey key = ReaderKey.of(context, request.path());
-        return request.offset() == 0
+        if (request.offset() != 0) {
+            return locateLaterRange(key, file, request, context);
+        }
+        return context.profile().usesHadoopLibrary()
                 ? locatePrefix(key, file, request, context)
-                : locateLaterRange(key, file, request, context);
+                : locateUncomparedPrefix(key, file, request, context);
+    }
+
+    /**
+     * A libhdfs3 stream that lacks the location of its first block asks for it with the request of an open, and compares nothing. So
+     * the client of such a stream gets no other version at that path.
+     */
+    private LocatedBlocks locateUncomparedPrefix(
+            ReaderKey key, int file, GetBlockLocations request, CallContext context) throws ClientException {
+        ReaderKey firstBlockKey = key.toFirstBlockKey();
+        long version = computeVersion(file);
+        long requiredVersion = opens.findVersion(firstBlockKey);
+        if (requiredVersion != NO_VERSION && requiredVersion != version) {
+            throw ReaderLocations.createChangedError(request);
+        }
+        LocatedBlocks located = locatePrefix(key, file, request, context);
+        if (ReaderLocations.hasNoLocations(located)
+                || !located.blocks().getFirst().nodes().isEmpty()) {
+            return located;
+        }
+        if (blocks.isAtLeast(FeatureVersion.FIRST_BLOCK_OPENS) && !opens.isForgotten(firstBlockKey)) {
+            opens.recordOpen(firstBlockKey, version);
+        } else {
+            locations.awaitFirstBlock(located, context);
+        }
+        return located;
     }
 
     private LocatedBlocks locatePrefix(ReaderKey key, int file, GetBlockLocations request, CallContext context)

@@ -19,6 +19,11 @@ public record ReaderKey(long client, long path) {
                 Hashing.murmur3_128().hashUnencodedChars(path).asLong());
     }
 
+    /** Returns the key under which an open that lacks the location of its first block is recorded too. */
+    ReaderKey toFirstBlockKey() {
+        return new ReaderKey(client, ~path);
+    }
+
     /** Adds an entry to {@code table}, and evicts the oldest if it is full. */
     static <K, V> void putBounded(SequencedMap<K, V> table, K key, V value) {
         table.putLast(key, value);

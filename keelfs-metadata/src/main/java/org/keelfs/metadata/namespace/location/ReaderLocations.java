@@ -121,7 +121,7 @@ public final class ReaderLocations {
     /**
      * A block that may only be unreported gets placeholder locations and a token that they refuse, which makes the stream ask for
      * that block again and wait (I8). A request for the first block would pass for an open, so without that block there are no
-     * placeholders, and the stream waits in its next open.
+     * placeholders. A Java stream then waits in its next open, and libhdfs3 repeats its request for a minute.
      *
      * @param usesPlaceholders false if the stream's request for a block could pass for that of a recorded open of another version
      */
@@ -129,22 +129,24 @@ public final class ReaderLocations {
             throws ClientException {
         long fileId = inodes.getFileId(file);
         BlockVersion unlocatedFirstBlock = locator.findUnlocatedBlock(file, 0, 0);
-        // libhdfs3 never opens a file again.
-        if (unlocatedFirstBlock != null
-                && (!context.profile().usesHadoopLibrary() || reports.isReportImminent(unlocatedFirstBlock))) {
+        boolean awaitsFirstBlock =
+                unlocatedFirstBlock != null && !context.profile().waitsForSingleBlocks();
+        if (awaitsFirstBlock && reports.isReportImminent(unlocatedFirstBlock)) {
             waits.awaitBlock(context, fileId, unlocatedFirstBlock, wait);
         }
         LocatedBlocks located = listEmptyFirstBlock(locateWithTokens(file, 0, Long.MAX_VALUE, context));
         if (isFullyLocated(located)) {
             return located;
         }
-        if (unlocatedFirstBlock != null && hasNoLocations(located)) {
+        if (awaitsFirstBlock && hasNoLocations(located)) {
             waits.awaitBlock(context, fileId, unlocatedFirstBlock, wait);
             return located;
         }
-        awaitMissedBlock(located, context);
-        if (unlocatedFirstBlock != null && reports.mayBeUnreported(unlocatedFirstBlock)) {
-            waits.recordMiss(context, fileId, unlocatedFirstBlock);
+        if (context.profile().needsBlockMissingException()) {
+            awaitMissedBlock(located, context);
+            if (unlocatedFirstBlock != null && reports.mayBeUnreported(unlocatedFirstBlock)) {
+                waits.recordMiss(context, fileId, unlocatedFirstBlock);
+            }
         }
         List<NodeLocation> placeholders = usesPlaceholders
                 ? located.blocks().getFirst().nodes().stream()
@@ -156,6 +158,11 @@ public final class ReaderLocations {
                 ? new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS)
                 : block);
         return located.withBlocks(blocks, null);
+    }
+
+    /** Throws a retryable error while the first block of {@code located}, which has no location, may be unreported. */
+    void awaitFirstBlock(LocatedBlocks located, CallContext context) throws ClientException {
+        waits.awaitBlock(context, located.fileId(), located.blocks().getFirst().block(), getWait(context));
     }
 
     /** Makes an open wait for the block that an earlier reply to its client lacked, because it can be that stream's repeat. */
@@ -301,7 +308,7 @@ public final class ReaderLocations {
                 ErrorKind.IO, "File " + request.path() + " has changed since this client opened it; open it again");
     }
 
-    private static boolean hasNoLocations(LocatedBlocks located) {
+    static boolean hasNoLocations(LocatedBlocks located) {
         return located.blocks().stream().allMatch(block -> block.nodes().isEmpty());
     }
 
