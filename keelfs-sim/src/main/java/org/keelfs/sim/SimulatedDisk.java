@@ -50,6 +50,7 @@ public final class SimulatedDisk implements Disk {
     private final DirectoryLog directoryLog = new DirectoryLog();
     private final Set<Directory> lockedDirectories = new HashSet<>();
     private final Map<Path, Long> capacitiesByDirectory = new TreeMap<>();
+    private long unusableBytes;
     private final List<Path> failedPaths = new ArrayList<>();
     private final Map<Path, Integer> hangRatiosByPath = new TreeMap<>();
     private final Map<FileContents, Long> badSectorPositions = new HashMap<>();
@@ -184,7 +185,7 @@ public final class SimulatedDisk implements Disk {
                         DEFAULT_CAPACITY_BYTES - inode.getByteCount(),
                         inodeCount,
                         countAvailableInodes())
-                : new Space(limit.getValue(), getRemainingBytes(directory), inodeCount, countAvailableInodes());
+                : new Space(limit.getValue(), getRemainingBytes(directory) + unusableBytes, inodeCount, countAvailableInodes());
     }
 
     @Override
@@ -220,6 +221,11 @@ public final class SimulatedDisk implements Disk {
     public void syncAll() {
         directoryLog.syncAll();
         forEachFile(ROOT, root, (_, contents) -> contents.sync());
+    }
+
+    /** Makes a directory with a capacity report {@code byteCount} available bytes that no write can use, as XFS does. */
+    public void setUnusableBytes(long byteCount) {
+        unusableBytes = byteCount;
     }
 
     /** Makes writes that would grow the files below {@code directory} beyond {@code capacityBytes} fail, partly done. */

@@ -107,7 +107,7 @@ final class NodeStateStore {
         try {
             writeCopy(volume, ours);
         } catch (IOException e) {
-            if (!volume.getMonitor().isOutOfSpace()) {
+            if (!volume.getMonitor().isSpaceError(e)) {
                 throw e;
             }
         }

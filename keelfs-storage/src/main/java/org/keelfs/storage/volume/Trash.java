@@ -1,5 +1,9 @@
 package org.keelfs.storage.volume;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.MinMaxPriorityQueue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +25,8 @@ import org.keelfs.storage.replica.TrashedReplica;
  * names are left alone.
  */
 final class Trash {
+    private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
+    private static final int MAX_SKIPPED_COUNT = 10_000;
     private static final Pattern NAME_PATTERN = Pattern.compile("([0-9]{1,18})-(.*)");
 
     private static final Comparator<Entry> OLDEST_FIRST =
@@ -50,6 +56,9 @@ final class Trash {
 
     /** The oldest entries of the latest listing. Guarded by {@link #removalLock}. */
     private Queue<Entry> oldestEntries = new ArrayDeque<>();
+
+    /** Guarded by {@link #removalLock}. */
+    private final Set<Path> skippedFiles = new HashSet<>();
 
     private long usedBytes;
 
@@ -132,16 +141,31 @@ final class Trash {
                 if (entry == null || (!needsSpace && entry.deletedAtMillis() > expiryMillis)) {
                     return deletedCount;
                 }
-                // The entry may have been restored since the listing.
-                if (disk.exists(entry.file())) {
-                    freedBytes += disk.getSize(entry.file());
-                    disk.delete(entry.file());
-                    releaseEntry(entry);
-                    deletedCount++;
+                try {
+                    // The entry may have been restored since the listing.
+                    if (disk.exists(entry.file())) {
+                        long byteCount = disk.getSize(entry.file());
+                        disk.delete(entry.file());
+                        releaseEntry(entry);
+                        freedBytes += byteCount;
+                        deletedCount++;
+                    }
+                } catch (IOException e) {
+                    skipEntry(entry, e);
                 }
                 oldestEntries.remove();
             }
         }
+    }
+
+    /** Leaves an entry that cannot be deleted until the next scan. Throws {@code error} if so many fail that the volume must be at fault. */
+    private void skipEntry(Entry entry, IOException error) throws IOException {
+        if (skippedFiles.size() == MAX_SKIPPED_COUNT) {
+            throw error;
+        }
+        LOG.warn("Cannot purge '{}': {}", entry.file(), error.toString());
+        skippedFiles.add(entry.file());
+        releaseEntry(entry);
     }
 
     /**
@@ -166,8 +190,10 @@ final class Trash {
                 .create();
         LongAdder listedCount = new LongAdder();
         visitEntries(entry -> {
-            entries.offer(entry);
-            listedCount.increment();
+            if (!skippedFiles.contains(entry.file())) {
+                entries.offer(entry);
+                listedCount.increment();
+            }
         });
         addUsage(listedCount.sum() - expectedCount, 0);
         oldestEntries = entries;

@@ -138,7 +138,7 @@ final class Volume {
                 throw e;
             }
             if (disk.exists(layout.getReplicaFile(name))) {
-                if (!monitor.isOutOfSpace()) {
+                if (!monitor.isSpaceError(e)) {
                     throw e;
                 }
                 // A rename can need a new directory block, and the trash of a full volume is emptied at once anyway.

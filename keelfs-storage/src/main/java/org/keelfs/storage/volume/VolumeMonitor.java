@@ -1,5 +1,6 @@
 package org.keelfs.storage.volume;
 
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +25,9 @@ final class VolumeMonitor {
     private static final int SLOW_TICK_COUNT = TICKS_PER_TIMEOUT / 10;
     private static final int PROBE_BYTES = 4096;
     private static final int MAX_RESERVED_INODE_COUNT = 16_384;
+
+    /** The messages of ENOSPC and EDQUOT. Java gives no error number. */
+    private static final List<String> SPACE_REASONS = List.of("No space left on device", "Disk quota exceeded");
 
     private final int index;
     private final VolumeLayout layout;
@@ -106,7 +110,7 @@ final class VolumeMonitor {
                 file.sync();
             }
         } catch (IOException e) {
-            if (!isOutOfSpace()) {
+            if (!isSpaceError(e)) {
                 throw e;
             }
         }
@@ -168,8 +172,14 @@ final class VolumeMonitor {
         return remainingUsableBytes.addAndGet(-byteCount) <= 0;
     }
 
+    /** Returns whether a lack of space explains {@code error}. A full XFS still reports some available bytes, and a quota any number. */
+    boolean isSpaceError(IOException error) throws IOException {
+        String message = String.valueOf(error.getMessage());
+        return SPACE_REASONS.stream().anyMatch(message::contains) || isOutOfSpace();
+    }
+
     /** Returns whether even the reserve is used up, so that any allocation can fail. */
-    boolean isOutOfSpace() throws IOException {
+    private boolean isOutOfSpace() throws IOException {
         return readSpace().availableBytes() <= 2 * PROBE_BYTES;
     }
 

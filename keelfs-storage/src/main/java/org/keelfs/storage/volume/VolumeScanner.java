@@ -78,7 +78,16 @@ final class VolumeScanner {
             // The previous process can have died between a rename and its sync.
             disk.syncDirectory(directory);
             for (String fileName : disk.list(directory)) {
-                scanFile(directory, fileName);
+                try {
+                    scanFile(directory, fileName);
+                } catch (IOException e) {
+                    if (volume.getDisk().isRevoked() || !ReplicaCatalog.isDamageError(e)) {
+                        throw e;
+                    }
+                    // A spare file can hold a replica.
+                    hasUnreadableFile = true;
+                    LOG.error("Cannot examine '{}': {}", directory.resolve(fileName), e.toString());
+                }
             }
             progressListener.accept(table.getReplicaCount());
         }

@@ -1,5 +1,6 @@
 package org.keelfs.storage.volume;
 
+import java.nio.file.FileSystemException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,17 +23,12 @@ class LargeTrashTest {
 
     private final List<Path> deletedFiles = new ArrayList<>();
     private int listingCount;
+    private int entryCount = ENTRY_COUNT;
+    private String damagedName = "";
 
     @Test
     void loadsAndPurgesOldestFirstWithoutHoldingOrRelistingTheEntries() throws IOException {
-        Disk disk = (Disk)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, this::answerDiskCall);
-        Trash trash = new Trash(
-                disk,
-                new Simulation(1).getNode("storage-0").start().getClock(),
-                0,
-                Path.of("/trash"),
-                Duration.ofDays(1));
+        Trash trash = createTrash();
 
         trash.loadEntries();
         for (int count = 0; count < 3; count++) {
@@ -46,19 +42,49 @@ class LargeTrashTest {
         assertThat(listingCount).isEqualTo(2);
     }
 
+    @Test
+    void purgesBeyondAnEntryWithADamagedInode() throws IOException {
+        entryCount = 3;
+        damagedName = formatName(1);
+        Trash trash = createTrash();
+        trash.loadEntries();
+
+        assertThat(trash.purgeEntries(Long.MAX_VALUE, 0)).isEqualTo(2);
+        assertThat(trash.getUsedBytes()).isZero();
+    }
+
+    private Trash createTrash() {
+        Disk disk = (Disk)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, this::answerDiskCall);
+        return new Trash(
+                disk,
+                new Simulation(1).getNode("storage-0").start().getClock(),
+                0,
+                Path.of("/trash"),
+                Duration.ofDays(1));
+    }
+
     @SuppressWarnings("unchecked")
     private Object answerDiskCall(Object disk, Method method, Object[] arguments) throws Throwable {
         return switch (method.getName()) {
             case "visitNames" -> {
                 listingCount++;
-                for (long index = 0; index < ENTRY_COUNT; index++) {
+                for (long index = 0; index < entryCount; index++) {
                     // The factor is prime, so this is a permutation.
-                    ((Consumer<String>) arguments[1]).accept(formatName(1 + index * 1_000_003 % ENTRY_COUNT));
+                    String name = formatName(1 + index * 1_000_003 % entryCount);
+                    if (deletedFiles.isEmpty() || !deletedFiles.contains(Path.of("/trash", name))) {
+                        ((Consumer<String>) arguments[1]).accept(name);
+                    }
                 }
                 yield null;
             }
             case "exists" -> true;
-            case "getSize" -> (long) LENGTH;
+            case "getSize" -> {
+                if (((Path) arguments[0]).endsWith(damagedName)) {
+                    throw new FileSystemException(damagedName, null, "Structure needs cleaning");
+                }
+                yield (long) LENGTH;
+            }
             case "delete" -> deletedFiles.add((Path) arguments[0]);
             default -> InvocationHandler.invokeDefault(disk, method, arguments);
         };

@@ -1,5 +1,7 @@
 package org.keelfs.storage.volume;
 
+import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.core.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -145,6 +147,25 @@ final class VolumeFaultTest {
         assertThat(fixture.readBlock(3)).isEqualTo(CONTENTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"spare", "copy"})
+    void scansVolumeWithALeftoverFileWhoseInodeIsUnreadable(String kind) throws IOException {
+        Path directory = fixture.findFiles(1).getFirst().getParent();
+        Path file = directory.resolve(
+                kind.equals("spare")
+                        ? "spare-999"
+                        : new ReplicaName(1, 2, 0, ReplicaName.Kind.COPY).toString());
+        fixture.disk.open(file, Disk.OpenMode.CREATE_NEW).close();
+        fixture.disk.syncDirectory(directory);
+        fixture.node.crash();
+        fixture.disk.failOperations(file);
+
+        fixture.restartStore();
+
+        assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+    }
+
     @Test
     void keepsVolumeInServiceWhileFileDescriptorsAreExhausted() throws IOException {
         fixture.disk.exhaustDescriptors();
@@ -231,6 +252,19 @@ final class VolumeFaultTest {
         fixture.store.deleteReplica(1, 1);
         fixture.simulation.runUntil(() -> !fixture.getVolumeStates().contains(FULL));
         assertThat(fixture.store.listTrash()).isEmpty();
+    }
+
+    @Test
+    void keepsServingVolumeThatRefusesWritesWhileItReportsSomeSpace() throws IOException {
+        fixture.directories.forEach(directory -> fixture.disk.setCapacity(directory, 0));
+        fixture.disk.setUnusableBytes(40 << 10);
+
+        assertThatIOException().isThrownBy(() -> fixture.writeFinalized(3, 1, CONTENTS));
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+        fixture.restartStore();
+
+        assertThat(fixture.getVolumeStates()).allMatch(VolumeState::isServing);
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
     }
 
     @Test
