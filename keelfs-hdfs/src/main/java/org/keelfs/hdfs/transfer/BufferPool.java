@@ -54,19 +54,14 @@ final class BufferPool {
         return buffer == null ? ByteBuffer.allocateDirect(NEW_BUFFER_BYTES) : buffer.clear();
     }
 
-    /** Returns a buffer for outgoing packets, for {@link #releaseSendBuffer}. It is on the heap if the pool's are too small. */
-    ByteBuffer acquireSendBuffer(int minBytes) {
-        if (minBytes > MAX_BUFFER_BYTES) {
-            return ByteBuffer.allocate(minBytes);
-        }
+    /** Returns a buffer for outgoing packets, for {@link #releaseSendBuffer}. */
+    ByteBuffer acquireSendBuffer() {
         ByteBuffer buffer = idleSendBuffers.pollFirst();
         return buffer == null ? ByteBuffer.allocateDirect(MAX_BUFFER_BYTES) : buffer.clear();
     }
 
     void releaseSendBuffer(ByteBuffer buffer) {
-        if (buffer.isDirect()) {
-            idleSendBuffers.offerFirst(buffer);
-        }
+        idleSendBuffers.offerFirst(buffer);
     }
 
     /** Waits until the members with {@code downstreamCount} successors have {@code byteCount} bytes left in their budget. */

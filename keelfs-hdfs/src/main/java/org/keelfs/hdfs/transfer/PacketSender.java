@@ -20,9 +20,17 @@ final class PacketSender {
     /** Fits a pooled buffer, and stays in the CPU's cache between its read, its verification and its send. */
     private static final int VERIFIED_PACKET_DATA_BYTES = 64 << 10;
 
+    private static final ChecksumFormat PIECE_FORMAT =
+            new ChecksumFormat(ChecksumFormat.Algorithm.CRC32C, VERIFIED_PACKET_DATA_BYTES);
+
     private interface PayloadReader {
-        /** Appends a packet's checksums, and possibly its data, to the output. Returns the number of data bytes left in the file. */
-        int readPayload(long offset, int dataBytes) throws IOException;
+        /** Appends a packet's checksums, and possibly its data, to the output. */
+        DataSender readPayload(long offset, int dataBytes) throws IOException;
+    }
+
+    private interface DataSender {
+        /** Sends the data of a packet that is not in the output. */
+        void sendData() throws IOException;
     }
 
     private final DataSocket socket;
@@ -52,18 +60,22 @@ final class PacketSender {
         ByteBuffer output = ByteBuffer.allocate(getHeadBytes((int) Math.min(packetDataBytes, endOffset - startOffset)));
         sendPackets(output, startOffset, endOffset, packetDataBytes, (offset, dataBytes) -> {
             disk.runStep(() -> reader.readChecksums(offset, dataBytes, output));
-            return dataBytes;
+            return () -> socket.writeReplicaData(reader, offset, dataBytes);
         });
     }
 
     /** Like {@link #sendUnverifiedRange}, but sends no part of a packet with a wrong checksum, and can end inside a chunk. */
     void sendVerifiedRange(long startOffset, long endOffset, BufferPool buffers) throws IOException {
         int packetDataBytes = getPacketDataBytes(VERIFIED_PACKET_DATA_BYTES);
-        ByteBuffer output = buffers.acquireSendBuffer(getHeadBytes(packetDataBytes) + packetDataBytes);
+        ByteBuffer output = buffers.acquireSendBuffer();
         try {
             sendPackets(output, startOffset, endOffset, packetDataBytes, (offset, dataBytes) -> {
+                if (packetDataBytes > VERIFIED_PACKET_DATA_BYTES) {
+                    ByteBuffer pieceChecksums = verifyLargeChunk(output, offset, dataBytes, buffers);
+                    return () -> sendPieces(output, offset, dataBytes, pieceChecksums);
+                }
                 putVerifiedPayload(output, offset, dataBytes);
-                return 0;
+                return () -> {};
             });
         } finally {
             buffers.releaseSendBuffer(output);
@@ -78,9 +90,9 @@ final class PacketSender {
         for (long offset = startOffset; offset < endOffset; ) {
             int dataBytes = (int) Math.min(packetDataBytes - offset % packetDataBytes, endOffset - offset);
             Packet.putHeader(output, createHeader(sequenceNumber, offset, dataBytes), format);
-            int unreadBytes = payloadReader.readPayload(offset, dataBytes);
+            DataSender dataSender = payloadReader.readPayload(offset, dataBytes);
             offset += dataBytes;
-            sendPacket(output, unreadBytes, offset, endOffset);
+            sendPacket(output, dataSender, offset, endOffset);
         }
         if (startOffset >= endOffset) {
             sendLastPacket(output, endOffset);
@@ -98,6 +110,35 @@ final class PacketSender {
             checksums.clear().put(format.computeChecksums(data.clear().limit(dataBytes)));
         }
         output.position(dataPosition + dataBytes);
+    }
+
+    /**
+     * Verifies a chunk that exceeds a pooled buffer, and appends its checksum to {@code output}. Returns the checksums of its pieces, so
+     * that a slow client holds no more memory than one piece.
+     */
+    private ByteBuffer verifyLargeChunk(ByteBuffer output, long offset, int dataBytes, BufferPool buffers)
+            throws IOException {
+        int payloadBytes = ChecksumFormat.CHECKSUM_BYTES + format.chunkBytes();
+        try (BufferPool.Lease lease = buffers.leaseMemory(payloadBytes, /* downstreamCount= */ 0)) {
+            ByteBuffer payload = lease.arena().allocate(payloadBytes).asByteBuffer();
+            putVerifiedPayload(payload, offset, dataBytes);
+            output.putInt(payload.flip().getInt());
+            return PIECE_FORMAT.computeChecksums(payload.slice());
+        }
+    }
+
+    /** Reads a verified chunk again, and sends each piece that is unchanged. */
+    private void sendPieces(ByteBuffer buffer, long offset, int dataBytes, ByteBuffer pieceChecksums)
+            throws IOException {
+        for (int sentBytes = 0; sentBytes < dataBytes; sentBytes += VERIFIED_PACKET_DATA_BYTES) {
+            buffer.clear().limit(Math.min(VERIFIED_PACKET_DATA_BYTES, dataBytes - sentBytes));
+            reader.readData(offset + sentBytes, buffer);
+            if (PIECE_FORMAT.computeChecksum(buffer.flip().duplicate()) != pieceChecksums.getInt()) {
+                throw new IOException("The bytes of " + reader.getReplica() + " at offset " + (offset + sentBytes)
+                        + " have changed since their verification");
+            }
+            socket.writeFully(buffer);
+        }
     }
 
     /** Returns the most bytes that precede a packet's data. */
@@ -138,8 +179,8 @@ final class PacketSender {
         socket.abort();
     }
 
-    /** Sends and clears {@code output}, then the packet's last {@code unreadBytes}. The last packet follows the range's last data under the same lock. */
-    private synchronized void sendPacket(ByteBuffer output, int unreadBytes, long packetEndOffset, long endOffset)
+    /** Sends and clears {@code output}, then the rest of the packet's data. The last packet follows the range's last data under the same lock. */
+    private synchronized void sendPacket(ByteBuffer output, DataSender dataSender, long packetEndOffset, long endOffset)
             throws IOException {
         if (endRequested) {
             endRange();
@@ -147,9 +188,7 @@ final class PacketSender {
         }
         try {
             socket.writeFully(output.flip());
-            if (unreadBytes > 0) {
-                socket.writeReplicaData(reader, packetEndOffset - unreadBytes, unreadBytes);
-            }
+            dataSender.sendData();
         } catch (IOException e) {
             // A client would read further bytes as the data of the incomplete packet.
             socket.abort();

@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.transfer;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.lang.foreign.MemorySegment;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,6 +80,42 @@ final class BlockReadTest extends DataTransferTestBase {
         Packet packet = client.readPacket();
         assertThat(packet.data()).isEqualTo(data);
         assertThat(packet.checksums()).isEqualTo(ChecksumFormat.DEFAULT.computeChecksums(data));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {65_537, 300_000, 1 << 20})
+    void holdsNoLargeChunkWhileItSendsOne(int chunkBytes) throws IOException {
+        ChecksumFormat format = new ChecksumFormat(ChecksumFormat.Algorithm.CRC32C, chunkBytes);
+        try (ReplicaWriter writer = stores.getFirst().createCopy(BLOCK_ID, 1, format)) {
+            writer.write(0, ByteBuffer.wrap(contents), format.computeChecksums(ByteBuffer.wrap(contents)), format);
+            writer.finalizeReplica();
+        }
+        List<MemorySegment> chunks = new CopyOnWriteArrayList<>();
+        ReplicaReader storedReader = closeLater(stores.getFirst().openClientReader(BLOCK_ID, 1));
+        ReplicaReader reader = createProxy(ReplicaReader.class, (_, method, arguments) -> {
+            if (method.getName().equals("readVerified")) {
+                chunks.add(MemorySegment.ofBuffer((ByteBuffer) arguments[2]));
+            }
+            return method.invoke(storedReader, arguments);
+        });
+        var _ = replaceFirstNode(
+                createProxy(
+                        ReplicaStore.class,
+                        (_, method, _) -> method.getName().equals("getVolumes") ? List.of() : reader),
+                Map.of());
+        OpReadBlockProto.Builder request = createRead(1, 0, contents.length).toBuilder();
+        request.getHeaderBuilder().setClientName(new UUID(1, 1).toString());
+        WireClient client = connect(0);
+        assertThat(client.sendRequest(WireFormat.READ_BLOCK, request.build()).getStatus())
+                .isEqualTo(SUCCESS);
+
+        for (int offset = 0; offset < contents.length; offset += chunkBytes) {
+            Packet packet = client.readPacket(format);
+            ByteBuffer expected = ByteBuffer.wrap(contents, offset, Math.min(chunkBytes, contents.length - offset));
+            assertThat(packet.data()).isEqualTo(expected);
+            assertThat(packet.checksums()).isEqualTo(format.computeChecksums(expected));
+            assertThat(chunks.get(offset / chunkBytes).scope().isAlive()).isFalse();
+        }
     }
 
     enum Interruption {

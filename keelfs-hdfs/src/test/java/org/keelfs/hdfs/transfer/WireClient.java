@@ -111,10 +111,14 @@ final class WireClient implements Closeable {
     }
 
     Packet readPacket() throws IOException {
+        return readPacket(ChecksumFormat.DEFAULT);
+    }
+
+    Packet readPacket(ChecksumFormat format) throws IOException {
         byte[] prefix = input.readNBytes(Packet.PREFIX_BYTES);
         ByteBuffer frame = ByteBuffer.allocate(Packet.readFrameLength(ByteBuffer.wrap(prefix), 1 << 24));
         input.readFully(frame.put(prefix).array(), prefix.length, frame.remaining());
-        return Packet.parseFrame(frame.clear(), ChecksumFormat.DEFAULT);
+        return Packet.parseFrame(frame.clear(), format);
     }
 
     void shutdownOutput() throws IOException {
