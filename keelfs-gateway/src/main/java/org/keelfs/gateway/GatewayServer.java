@@ -23,6 +23,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.SecuritySettings;
 import org.keelfs.gateway.client.GatewayLogin;
 import org.keelfs.gateway.client.UserFileSystems;
+import org.keelfs.gateway.http.ChangeBudget;
 import org.keelfs.gateway.http.Connectors;
 import org.keelfs.gateway.http.DownloadBudget;
 import org.keelfs.gateway.http.FrontEndHandler;
@@ -40,14 +41,18 @@ import org.slf4j.LoggerFactory;
 public final class GatewayServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
 
-    /** The limit for reads, and that for changes. An upload buffers up to 5 MB, and a read fetches a block list of the same size. */
+    /** The limit for reads, and that for changes until their user is known. A read fetches a block list of up to 5 MB. */
     private static final int MAX_REQUEST_COUNT = 250;
 
     private static final int MAX_LONG_POLL_COUNT = 1000;
 
     /** Includes Jetty's acceptors and selectors. */
-    private static final int MAX_THREAD_COUNT =
-            2 * MAX_REQUEST_COUNT + MAX_LONG_POLL_COUNT + DownloadBudget.MAX_DOWNLOAD_COUNT + 100;
+    private static final int MAX_THREAD_COUNT = 2 * MAX_REQUEST_COUNT
+            + MAX_LONG_POLL_COUNT
+            + DownloadBudget.MAX_DOWNLOAD_COUNT
+            + ChangeBudget.MAX_RUNNING_COUNT
+            + ChangeBudget.MAX_WAITING_COUNT
+            + 100;
 
     private static final int MAX_CONNECTION_COUNT = 10_000;
     public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);

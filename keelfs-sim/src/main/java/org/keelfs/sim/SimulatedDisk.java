@@ -185,7 +185,11 @@ public final class SimulatedDisk implements Disk {
                         DEFAULT_CAPACITY_BYTES - inode.getByteCount(),
                         inodeCount,
                         countAvailableInodes())
-                : new Space(limit.getValue(), getRemainingBytes(directory) + unusableBytes, inodeCount, countAvailableInodes());
+                : new Space(
+                        limit.getValue(),
+                        getRemainingBytes(directory) + unusableBytes,
+                        inodeCount,
+                        countAvailableInodes());
     }
 
     @Override

@@ -19,9 +19,11 @@ public final class RequestLimits extends Handler.Wrapper {
     /** What a request holds. Used by that request's thread. */
     private static final class Permit {
         final DownloadBudget downloads;
+        final ChangeBudget changes;
         Runnable release;
 
-        Permit(DownloadBudget downloads, Runnable release) {
+        Permit(DownloadBudget downloads, ChangeBudget changes, Runnable release) {
+            this.changes = changes;
             this.downloads = downloads;
             this.release = release;
         }
@@ -32,6 +34,7 @@ public final class RequestLimits extends Handler.Wrapper {
     private final PermitQueue changes;
     private final PermitQueue longPolls;
     private final DownloadBudget downloads = new DownloadBudget();
+    private final ChangeBudget runningChanges = new ChangeBudget(Duration.ofSeconds(30));
 
     public RequestLimits(FrontEndHandler frontEnd, int maxRequestCount, int maxLongPollCount) {
         super(frontEnd);
@@ -56,6 +59,15 @@ public final class RequestLimits extends Handler.Wrapper {
         permit.release = release;
     }
 
+    /** Exchanges the permit of {@code request}, which covers its authentication, for a slot of the {@link ChangeBudget}. */
+    public static void startChange(Request request, String user) throws RetriableException {
+        Permit permit = (Permit) request.getAttribute(PERMIT_ATTRIBUTE);
+        Runnable release = permit.release;
+        permit.release = () -> {};
+        release.run();
+        permit.release = permit.changes.acquireSlot(user);
+    }
+
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
         PermitQueue queue = !isRead(request) ? changes : frontEnd.isLongPoll(request) ? longPolls : reads;
@@ -73,7 +85,7 @@ public final class RequestLimits extends Handler.Wrapper {
     }
 
     public int getQueuedCount() {
-        return reads.getQueuedCount() + changes.getQueuedCount();
+        return reads.getQueuedCount() + changes.getQueuedCount() + runningChanges.getWaitingCount();
     }
 
     /** Describes a queue from which no request has started for {@code timeout}, if there is one. */
@@ -82,7 +94,7 @@ public final class RequestLimits extends Handler.Wrapper {
     }
 
     private void runRequest(PermitQueue queue, Request request, Response response, Callback callback) {
-        Permit permit = new Permit(downloads, queue::releasePermit);
+        Permit permit = new Permit(downloads, runningChanges, queue::releasePermit);
         try {
             request.setAttribute(PERMIT_ATTRIBUTE, permit);
             var _ = frontEnd.handle(request, response, callback);

@@ -66,6 +66,9 @@ public final class WebHdfsHandler extends FrontEndHandler {
         }
         Path path = WebHdfsOperations.parsePath(Objects.requireNonNullElse(target.group(2), "/"));
         boolean isRead = RequestLimits.isRead(request);
+        if (!isRead) {
+            RequestLimits.startChange(request, user.name());
+        }
         UserFileSystems.UserClient client =
                 isRead ? fileSystems.getClient(user.name()) : fileSystems.acquireClient(user.name());
         try {

@@ -768,6 +768,26 @@ class ObjectCallsTest extends NamespaceFixture {
                 .build();
     }
 
+    @Test
+    void listsABoundedNumberOfBlocksForADownload() {
+        maxBlockCount = 200;
+        failOver();
+        var _ = writeFile(BUCKET + "/blocks", 200 * BLOCK_SIZE);
+        OpenObjectRequest.Builder request =
+                OpenObjectRequest.newBuilder().setName(createName("blocks")).setLength(Long.MAX_VALUE);
+
+        assertThat(call(new OpenObject(request.setOffset(BLOCK_SIZE + 1).build()))
+                        .blocks()
+                        .blocks())
+                .hasSize(128)
+                .first()
+                .returns(BLOCK_SIZE, block -> block.offset());
+        assertThat(call(new OpenObject(request.setOffset(129 * BLOCK_SIZE).build()))
+                        .blocks()
+                        .blocks())
+                .hasSize(71);
+    }
+
     private static OpenObject createOpen(String key) {
         return new OpenObject(
                 OpenObjectRequest.newBuilder().setName(createName(key)).build());

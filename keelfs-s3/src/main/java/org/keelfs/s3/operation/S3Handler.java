@@ -66,6 +66,9 @@ public final class S3Handler extends FrontEndHandler {
         S3Request request = signedRequest.withHoistedHeaders();
         Operation operation = Operation.selectOperation(request);
         boolean isRead = RequestLimits.isRead(httpRequest);
+        if (!isRead) {
+            RequestLimits.startChange(httpRequest, caller.user());
+        }
         UserClient client = isRead ? fileSystems.getClient(caller.user()) : fileSystems.acquireClient(caller.user());
         try {
             if (!isRead) {

@@ -1,16 +1,14 @@
 package org.keelfs.storage.volume;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.MinMaxPriorityQueue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -19,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.storage.replica.TrashedReplica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One volume's deleted replicas, as files named {@code DELETIONTIME-REPLICANAME}. Thread-safe. Files with other

@@ -1,7 +1,5 @@
 package org.keelfs.storage.volume;
 
-import org.keelfs.storage.replica.VolumeState;
-import org.keelfs.core.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.disk.Disk;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.order.proto.SavedLogPosition;
 import org.keelfs.storage.replica.ChecksumFormat;
@@ -36,6 +35,7 @@ import org.keelfs.storage.replica.ReplicaException.Reason;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.storage.replica.VolumeState;
 
 final class VolumeFaultTest {
     private static final byte[] CONTENTS = createBytes(1, 100_000);
@@ -152,9 +152,7 @@ final class VolumeFaultTest {
     void scansVolumeWithALeftoverFileWhoseInodeIsUnreadable(String kind) throws IOException {
         Path directory = fixture.findFiles(1).getFirst().getParent();
         Path file = directory.resolve(
-                kind.equals("spare")
-                        ? "spare-999"
-                        : new ReplicaName(1, 2, 0, ReplicaName.Kind.COPY).toString());
+                kind.equals("spare") ? "spare-999" : new ReplicaName(1, 2, 0, ReplicaName.Kind.COPY).toString());
         fixture.disk.open(file, Disk.OpenMode.CREATE_NEW).close();
         fixture.disk.syncDirectory(directory);
         fixture.node.crash();

@@ -205,6 +205,19 @@ class S3GatewayIT {
     }
 
     @Test
+    void servesAnObjectWithMoreBlocksThanOneListHolds() throws IOException {
+        byte[] data = createData(300 * 512 + 1);
+        try (FSDataOutputStream output = fileSystem.create(new Path("/data/many-blocks"), true, 4096, (short) 1, 512)) {
+            output.write(data);
+        }
+
+        assertThat(s3.getObjectAsBytes(get -> get.bucket(BUCKET).key("many-blocks"))
+                        .asByteArray())
+                .isEqualTo(data);
+        assertThat(getRange("many-blocks", "bytes=1000-99999")).isEqualTo(Arrays.copyOfRange(data, 1000, 100_000));
+    }
+
+    @Test
     void joinsPartsWithoutCopyingAndAnswersARepeat() throws IOException {
         byte[] data = createData(2 * PART_BYTES + 10);
         var _ = putObject("multipart/source", data);

@@ -755,19 +755,21 @@ class HttpGatewayIT {
     }
 
     @Test
-    void waitingChangesBlockNoRead() throws Exception {
+    void openUploadsBlockNoReadAndNoOtherUser() throws Exception {
         Path parent = new Path("/user/ana/waiting");
         webHdfs.mkdirs(parent);
         try (Closer sockets = Closer.create()) {
-            for (int index = 0; index < 270; index++) {
+            for (int index = 0; index < 400; index++) {
                 sockets.register(new Socket(InetAddress.getLoopbackAddress(), gateway.getPort()))
                         .getOutputStream()
                         .write(formatUpload("PUT", new Path(parent, "file-" + index), "CREATE", 100, "partial"));
             }
-            await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length >= 250);
+            await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length == 384);
             assertThat(sendRequest("HEAD", "/files/public").statusCode()).isEqualTo(200);
-            await().atMost(TIMEOUT).untilAsserted(() -> assertUnready("changes are queued"));
-            assertThat(sendRequest("GET", "/metrics").body()).containsPattern("keelfs_gateway_queued_requests [1-9]");
+            String owner = hdfs.getFileStatus(new Path("/")).getOwner();
+            assertThat(sendRequest("PUT", "/webhdfs/v1/other-user?op=MKDIRS&user.name=" + owner)
+                            .statusCode())
+                    .isEqualTo(200);
         }
         await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length == 0);
         awaitReadiness();

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static org.keelfs.metadata.namespace.access.Permissions.READ;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.PrimitiveIterator;
+import java.util.stream.LongStream;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetCredential;
@@ -15,6 +18,7 @@ import org.keelfs.metadata.api.ClientRequest.OpenObject;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.OpenedObject;
+import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.access.PathResolver;
@@ -38,6 +42,9 @@ import org.keelfs.metadata.s3.proto.S3Credential;
 public final class ObjectQueries {
     /** Keeps a page's work near one slice of the apply thread. A gateway joins pages. */
     private static final int MAX_PAGE_SIZE = 250;
+
+    /** Bounds the memory of a download in its gateway, which continues a range from the last listed block. */
+    private static final int MAX_WINDOW_BLOCK_COUNT = 128;
 
     private final CallSupport support;
     private final NamespaceState state;
@@ -78,7 +85,8 @@ public final class ObjectQueries {
                 paths.createStatus(inode, request.getName().getKey()).build();
         long offset =
                 request.getOffset() < 0 ? Math.max(0, status.getLength() + request.getOffset()) : request.getOffset();
-        long length = Math.min(request.getLength(), status.getLength() - offset);
+        long endOffset = Math.min(status.getLength(), findRangeEnd(inode, offset, MAX_WINDOW_BLOCK_COUNT));
+        long length = Math.min(request.getLength(), endOffset - offset);
         if (length <= 0) {
             return new OpenedObject(status, null);
         }
@@ -191,5 +199,27 @@ public final class ObjectQueries {
             support.permissions().checkAccess(user, inode, READ);
         }
         return inode;
+    }
+
+    /** Returns the offset at which the first {@code blockCount} blocks from {@code offset} end, or the file's length if it has fewer. */
+    private long findRangeEnd(int file, long offset, int blockCount) {
+        if (inodes.getBlockCount(file) <= blockCount) {
+            return inodes.getLength(file);
+        }
+        FileBlocks blocks = state.getFileBlocks();
+        LongStream lengths = InodeTable.isView(file)
+                ? blocks.listViewBlocks(file).stream().mapToLong(BlockVersion::length)
+                : LongStream.iterate(blocks.getFirstBlock(file), blocks::getNextBlock)
+                        .limit(inodes.getBlockCount(file))
+                        .map(blocks::getLength);
+        long endOffset = 0;
+        int remainingCount = blockCount;
+        for (PrimitiveIterator.OfLong iterator = lengths.iterator(); iterator.hasNext() && remainingCount > 0; ) {
+            endOffset += iterator.nextLong();
+            if (endOffset > offset) {
+                remainingCount--;
+            }
+        }
+        return remainingCount > 0 ? inodes.getLength(file) : endOffset;
     }
 }

@@ -1,0 +1,84 @@
+package org.keelfs.gateway.http;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Monitor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.hadoop.ipc.RetriableException;
+
+/**
+ * Bounds the changes in progress and those that wait, and leaves a part of both to other users. An upload lasts for as long as its client
+ * keeps it open, and buffers up to 7 MB. Thread-safe.
+ */
+public final class ChangeBudget {
+    public static final int MAX_RUNNING_COUNT = 512;
+    public static final int MAX_WAITING_COUNT = 4096;
+
+    /** A user may hold this multiple of the slots that remain free. */
+    private static final int SHARE_FACTOR = 3;
+
+    private final Duration waitTimeout;
+    private final Monitor monitor = new Monitor(/* fair= */ true);
+    private final Map<String, Monitor.Guard> guardsByUser = new HashMap<>();
+    private final Multiset<String> runningUsers = HashMultiset.create();
+    private final Multiset<String> waitingUsers = HashMultiset.create();
+
+    /** The wait has a timeout, because a client may keep its other uploads open until this one starts. */
+    ChangeBudget(Duration waitTimeout) {
+        this.waitTimeout = waitTimeout;
+    }
+
+    /** Waits for a slot, and returns the action that frees it. */
+    Runnable acquireSlot(String user) throws RetriableException {
+        monitor.enter();
+        try {
+            if (!hasShare(waitingUsers, user, MAX_WAITING_COUNT) || !awaitShare(user)) {
+                throw new RetriableException("Too many uploads and other changes are open: user " + user + " has "
+                        + runningUsers.count(user) + " of this gateway's " + MAX_RUNNING_COUNT + ", and "
+                        + waitingUsers.count(user) + " more wait");
+            }
+            runningUsers.add(user);
+        } finally {
+            monitor.leave();
+        }
+        return () -> releaseSlot(user);
+    }
+
+    int getWaitingCount() {
+        monitor.enter();
+        try {
+            return waitingUsers.size();
+        } finally {
+            monitor.leave();
+        }
+    }
+
+    /** A user's changes share one guard, so that a release evaluates one condition for each user, and wakes the oldest change. */
+    private boolean awaitShare(String user) {
+        Monitor.Guard guard = guardsByUser.computeIfAbsent(
+                user, _ -> monitor.newGuard(() -> hasShare(runningUsers, user, MAX_RUNNING_COUNT)));
+        waitingUsers.add(user);
+        try {
+            return monitor.waitForUninterruptibly(guard, waitTimeout);
+        } finally {
+            if (waitingUsers.remove(user, 1) == 1) {
+                guardsByUser.remove(user);
+            }
+        }
+    }
+
+    private void releaseSlot(String user) {
+        monitor.enter();
+        try {
+            runningUsers.remove(user);
+        } finally {
+            monitor.leave();
+        }
+    }
+
+    private static boolean hasShare(Multiset<String> users, String user, int maxCount) {
+        return users.count(user) < SHARE_FACTOR * (maxCount - users.size());
+    }
+}
