@@ -4,6 +4,7 @@ import static org.keelfs.bench.load.WrongAnswerException.checkEqual;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -15,6 +16,9 @@ import org.keelfs.bench.fleet.FleetSpec;
 
 /** Compares answers about the dataset with the expected ones, and throws {@link WrongAnswerException}. Thread-safe. */
 final class AnswerChecker {
+    /** A stream's first request for an unreported block waits for 50 s, and no restart of a site takes as long as two. */
+    private static final Duration MAX_REPORT_WAIT = Duration.ofSeconds(100);
+
     private final LoadSpec spec;
     private final Dataset dataset;
     private final BlockCatalog catalog;
@@ -32,6 +36,13 @@ final class AnswerChecker {
     /** Returns whether a block without a location may be unreported. A stream then opens its file again, which waits. */
     boolean expectsAbsentNodes() {
         return spec.expectsAbsentNodes();
+    }
+
+    /** Checks that an open that began at {@code startNanos} may still lack a location. */
+    void checkReportWait(long startNanos) {
+        if (System.nanoTime() - startNanos > MAX_REPORT_WAIT.toNanos()) {
+            throw new WrongAnswerException("a block has had no location for " + MAX_REPORT_WAIT.toSeconds() + " s");
+        }
     }
 
     void checkStatus(int file, long length, int replication, long modificationTimeMillis) {

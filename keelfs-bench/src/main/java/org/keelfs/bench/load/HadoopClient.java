@@ -84,8 +84,10 @@ final class HadoopClient {
     /** Does what a stream does at a placeholder: it asks for that block, which waits for its report, and opens the file again. */
     private List<LocatedBlock> awaitLocations(String path, List<LocatedBlock> openedBlocks) throws IOException {
         List<LocatedBlock> blocks = openedBlocks;
+        long startNanos = System.nanoTime();
         while (true) {
             if (checker.expectsAbsentNodes() && blocks.stream().anyMatch(block -> block.getLocations().length == 0)) {
+                checker.checkReportWait(startNanos);
                 blocks = client.getLocatedBlocks(path, 0).getLocatedBlocks();
                 continue;
             }

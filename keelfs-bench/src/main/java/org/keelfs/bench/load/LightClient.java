@@ -263,6 +263,10 @@ final class LightClient {
 
         /** A client asks again from the first block for which a reply has no replica. */
         private void locateBlocks(int file, int firstPosition) {
+            locateBlocks(file, firstPosition, System.nanoTime());
+        }
+
+        private void locateBlocks(int file, int firstPosition, long startNanos) {
             long blockSize = dataset.getSpec().blockSize();
             GetBlockLocationsRequestProto request = GetBlockLocationsRequestProto.newBuilder()
                     .setSrc(dataset.getFilePath(file))
@@ -274,7 +278,10 @@ final class LightClient {
                         new ResponseChecker(context.checker(), input).checkBlockLocations(file, firstPosition);
                 boolean complete = endPosition >= Math.min(PREFETCH_BLOCK_COUNT, dataset.getBlockCount(file));
                 if (!complete) {
-                    locateBlocks(file, endPosition);
+                    if (context.checker().expectsAbsentNodes()) {
+                        context.checker().checkReportWait(startNanos);
+                    }
+                    locateBlocks(file, endPosition, startNanos);
                 }
                 return complete;
             });

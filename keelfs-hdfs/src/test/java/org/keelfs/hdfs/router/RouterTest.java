@@ -131,22 +131,24 @@ class RouterTest {
     @Test
     void repeatsUnansweredCallWithItsIdentityAtNewActive() throws Exception {
         RawRpcClient client = connect(configuration, ClusterSecret.load(configuration));
+        long startNanos = System.nanoTime();
         sendCall(client, 5, "hold");
         RpcCall first = active.calls.take();
 
         standby.announce(Role.ACTIVE, 2);
         RpcCall second = standby.calls.take();
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         first.respond(() -> StringValue.of("deposed"));
         second.respond(() -> StringValue.of("successor"));
 
         assertThat(readText(client)).isEqualTo("successor");
-        assertThat(second.getHeader().toBuilder()
-                        .clearRetryCount()
-                        .clearTraceInfo()
-                        .build())
+        long secondAgeMillis = second.getHeader().getTraceInfo().getParentId();
+        assertThat(secondAgeMillis).isBetween(first.getHeader().getTraceInfo().getParentId(), elapsedMillis);
+        assertThat(second.getHeader())
                 .isEqualTo(first.getHeader().toBuilder()
-                        .clearRetryCount()
-                        .clearTraceInfo()
+                        .setRetryCount(second.getHeader().getRetryCount())
+                        .setTraceInfo(
+                                first.getHeader().getTraceInfo().toBuilder().setParentId(secondAgeMillis))
                         .build());
         assertThat(AttemptNumbers.isLater(
                         second.getHeader().getRetryCount(), first.getHeader().getRetryCount()))
