@@ -53,7 +53,8 @@ public final class ClientConfCommand implements Callable<Integer> {
                 routerPort == null ? null : RouterSpec.getLoopbackAddress(routerPort),
                 otherClusterFiles.stream()
                         .map(file -> AllSettings.load(file, Map.of()))
-                        .toList());
+                        .toList(),
+                HostAliases::resolveHost);
         ClientConfiguration.findAdvice(configuration)
                 .ifPresent(spec.commandLine().getOut()::println);
         return ExitCode.SUCCESS;

@@ -1,5 +1,6 @@
 package org.keelfs.cli.config;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,10 @@ public final class ClientConfiguration {
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
 
+    /** Only the {@code client-conf} command asks the name service, which can be slow. */
+    private static final Function<String, List<String>> NO_RESOLVER = _ -> List.of();
+
+    private static final String PROVIDER_KEY_PREFIX = "dfs.client.failover.proxy.provider.";
     private static final String RPC_TIMEOUT_KEY = "ipc.client.rpc-timeout.ms";
     private static final String RPC_TIMEOUT_VARIABLE = "keelfs.java.rpc-timeout.ms";
 
@@ -59,7 +64,7 @@ public final class ClientConfiguration {
     /** Returns the entries of {@code core-site.xml} and {@code hdfs-site.xml} together, with the shared port, which suits every library. */
     public static Map<String, String> createProperties(Configuration configuration) {
         Map<String, String> properties = new TreeMap<>(createCoreProperties(configuration));
-        properties.putAll(createHdfsProperties(configuration));
+        properties.putAll(createHdfsProperties(configuration, NO_RESOLVER));
         return properties;
     }
 
@@ -79,7 +84,7 @@ public final class ClientConfiguration {
 
     /** Writes {@code core-site.xml} and {@code hdfs-site.xml} into {@code directory}. */
     public static void writeFiles(Configuration configuration, Path directory) throws IOException {
-        writeFiles(configuration, directory, null, List.of());
+        writeFiles(configuration, directory, null, List.of(), NO_RESOLVER);
     }
 
     /** Returns what the operator who generates the files should change for faster writes, if anything. */
@@ -87,19 +92,20 @@ public final class ClientConfiguration {
         return WriteWindow.findAdvice(configuration);
     }
 
-    /** Writes the files of clients that try {@code localRouter} first, if it is not null, and that can also name {@code otherClusters}. */
+    /** Writes the files of clients that try {@code localRouter} first, if it is not null, and that can also name {@code otherClusters}. {@code resolver} returns further names of a host. */
     static void writeFiles(
             Configuration configuration,
             Path directory,
             @Nullable NodeAddress localRouter,
-            List<Configuration> otherClusters)
+            List<Configuration> otherClusters,
+            Function<String, List<String>> resolver)
             throws IOException {
         Map<String, String> coreProperties = new HashMap<>(createCoreProperties(configuration));
         // Only Java expands a variable. The Rust client, which would fail a held change, thus keeps its default
         // timeout.
         coreProperties.put(RPC_TIMEOUT_VARIABLE, formatMillis(configuration.get(RPC_TIMEOUT)));
         coreProperties.put(RPC_TIMEOUT_KEY, "${" + RPC_TIMEOUT_VARIABLE + "}");
-        Map<String, String> hdfsProperties = createHdfsProperties(configuration);
+        Map<String, String> hdfsProperties = createHdfsProperties(configuration, resolver);
         hdfsProperties.putAll(createAddresses(configuration, ClientPort.NATIVE, localRouter));
         if (localRouter != null) {
             String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
@@ -110,7 +116,7 @@ public final class ClientConfiguration {
         }
         Map<String, String> javaAddresses = createAddresses(configuration, ClientPort.JAVA, localRouter);
         for (Configuration other : otherClusters) {
-            addNameservice(hdfsProperties, other);
+            addNameservice(hdfsProperties, other, resolver);
             javaAddresses.putAll(createAddresses(other, ClientPort.JAVA, null));
         }
         Files.createDirectories(directory);
@@ -119,13 +125,15 @@ public final class ClientConfiguration {
     }
 
     /** Settings that Hadoop has only once keep their values. */
-    private static void addNameservice(Map<String, String> hdfsProperties, Configuration cluster) {
+    private static void addNameservice(Map<String, String> hdfsProperties, Configuration cluster, Function<String, List<String>> resolver) {
         String clusterId = cluster.get(ClusterSettings.CLUSTER_ID);
         if (hdfsProperties.containsKey("dfs.ha.namenodes." + clusterId)) {
             throw new ConfigurationException("clients tell clusters apart by " + ClusterSettings.CLUSTER_ID.name()
                     + ", but two have '" + clusterId + "'");
         }
-        createHdfsProperties(cluster).forEach(hdfsProperties::putIfAbsent);
+        // Another cluster's host can have this cluster's name.
+        hdfsProperties.remove(PROVIDER_KEY_PREFIX + clusterId);
+        createHdfsProperties(cluster, resolver).forEach(hdfsProperties::putIfAbsent);
         hdfsProperties.putAll(createAddresses(cluster, ClientPort.NATIVE, null));
         hdfsProperties.merge("dfs.nameservices", clusterId, (names, name) -> names + "," + name);
     }
@@ -192,7 +200,7 @@ public final class ClientConfiguration {
         return properties;
     }
 
-    private static Map<String, String> createHdfsProperties(Configuration configuration) {
+    private static Map<String, String> createHdfsProperties(Configuration configuration, Function<String, List<String>> resolver) {
         String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         Map<String, String> properties = createAddresses(configuration, ClientPort.SHARED, null);
@@ -201,9 +209,10 @@ public final class ClientConfiguration {
                 .toList();
         for (NodeAddress address : servers) {
             // A client of hdfs://HOST:PORT/ must also retry the error with which a router answers its ping.
-            properties.put(
-                    "dfs.client.failover.proxy.provider." + address.host(),
-                    "org.apache.hadoop.hdfs.server.namenode.ha.IPFailoverProxyProvider");
+            for (String alias : HostAliases.listAliases(address.host(), resolver)) {
+                properties.put(
+                        PROVIDER_KEY_PREFIX + alias, "org.apache.hadoop.hdfs.server.namenode.ha.IPFailoverProxyProvider");
+            }
         }
         // Those providers would also make a client of webhdfs://HOST:PORT/ repeat changes, which have no call id there.
         properties.put("dfs.http.client.failover.max.attempts", "0");
@@ -217,7 +226,7 @@ public final class ClientConfiguration {
         properties.put("dfs.ha.namenodes." + clusterId, String.join(",", serverNames));
         // Even a single server needs this provider: only an HA client retries a call that safe mode refused.
         properties.put(
-                "dfs.client.failover.proxy.provider." + clusterId,
+                PROVIDER_KEY_PREFIX + clusterId,
                 "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
         properties.put("dfs.client.failover.sleep.base.millis", "10");
         properties.put("dfs.client.failover.sleep.max.millis", "50");

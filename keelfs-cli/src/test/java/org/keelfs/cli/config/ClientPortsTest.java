@@ -23,9 +23,22 @@ class ClientPortsTest {
     Path directory;
 
     @Test
+    void namesARetryingProviderForEveryAliasOfAHost() throws IOException {
+        ClientConfiguration.writeFiles(
+                createConfiguration("m0:8020"), directory, null, List.of(), _ -> List.of("10.0.0.5", "lab.example.org"));
+
+        var client = new org.apache.hadoop.conf.Configuration(false);
+        client.addResource(directory.resolve("hdfs-site.xml").toUri().toURL());
+        var providers = client.getPropsWithPrefix("dfs.client.failover.proxy.provider.");
+        assertThat(providers).containsOnlyKeys("m0", "10.0.0.5", "lab.example.org", "lab");
+        assertThat(providers.get("10.0.0.5")).endsWith(".IPFailoverProxyProvider");
+        assertThat(providers.get("lab")).as("the cluster's name").endsWith(".ConfiguredFailoverProxyProvider");
+    }
+
+    @Test
     void givesJavaTheLastValueAndOtherLibrariesTheFirst() throws IOException {
         Configuration configuration = createConfiguration("m0:8020, m1:8020");
-        ClientConfiguration.writeFiles(configuration, directory, new NodeAddress("127.0.0.1", 8019), List.of());
+        ClientConfiguration.writeFiles(configuration, directory, new NodeAddress("127.0.0.1", 8019), List.of(), _ -> List.of());
 
         var client = new org.apache.hadoop.conf.Configuration(false);
         client.addResource(directory.resolve("hdfs-site.xml").toUri().toURL());

@@ -138,9 +138,6 @@ class RouterFaultIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A slow call fails if its URI spells the host differently from cluster.metadata-servers",
-            failure = "The call may still take effect")
     void callToAnotherNameOfTheHostOutlastsTheGeneratedTimeout() {
         URI uri = URI.create("hdfs://localhost:"
                 + NodeSettings.getAddress(cluster.getConfiguration(), "router-0")
