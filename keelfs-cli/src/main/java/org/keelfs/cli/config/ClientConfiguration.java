@@ -1,6 +1,5 @@
 package org.keelfs.cli.config;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.text.StringEscapeUtils;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,8 @@ public final class ClientConfiguration {
     }
 
     /** Settings that Hadoop has only once keep their values. */
-    private static void addNameservice(Map<String, String> hdfsProperties, Configuration cluster, Function<String, List<String>> resolver) {
+    private static void addNameservice(
+            Map<String, String> hdfsProperties, Configuration cluster, Function<String, List<String>> resolver) {
         String clusterId = cluster.get(ClusterSettings.CLUSTER_ID);
         if (hdfsProperties.containsKey("dfs.ha.namenodes." + clusterId)) {
             throw new ConfigurationException("clients tell clusters apart by " + ClusterSettings.CLUSTER_ID.name()
@@ -200,7 +201,8 @@ public final class ClientConfiguration {
         return properties;
     }
 
-    private static Map<String, String> createHdfsProperties(Configuration configuration, Function<String, List<String>> resolver) {
+    private static Map<String, String> createHdfsProperties(
+            Configuration configuration, Function<String, List<String>> resolver) {
         String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         Map<String, String> properties = createAddresses(configuration, ClientPort.SHARED, null);
@@ -211,7 +213,8 @@ public final class ClientConfiguration {
             // A client of hdfs://HOST:PORT/ must also retry the error with which a router answers its ping.
             for (String alias : HostAliases.listAliases(address.host(), resolver)) {
                 properties.put(
-                        PROVIDER_KEY_PREFIX + alias, "org.apache.hadoop.hdfs.server.namenode.ha.IPFailoverProxyProvider");
+                        PROVIDER_KEY_PREFIX + alias,
+                        "org.apache.hadoop.hdfs.server.namenode.ha.IPFailoverProxyProvider");
             }
         }
         // Those providers would also make a client of webhdfs://HOST:PORT/ repeat changes, which have no call id there.

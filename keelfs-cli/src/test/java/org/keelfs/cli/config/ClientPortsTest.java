@@ -25,7 +25,11 @@ class ClientPortsTest {
     @Test
     void namesARetryingProviderForEveryAliasOfAHost() throws IOException {
         ClientConfiguration.writeFiles(
-                createConfiguration("m0:8020"), directory, null, List.of(), _ -> List.of("10.0.0.5", "lab.example.org"));
+                createConfiguration("m0:8020"),
+                directory,
+                null,
+                List.of(),
+                _ -> List.of("10.0.0.5", "lab.example.org"));
 
         var client = new org.apache.hadoop.conf.Configuration(false);
         client.addResource(directory.resolve("hdfs-site.xml").toUri().toURL());
@@ -38,7 +42,8 @@ class ClientPortsTest {
     @Test
     void givesJavaTheLastValueAndOtherLibrariesTheFirst() throws IOException {
         Configuration configuration = createConfiguration("m0:8020, m1:8020");
-        ClientConfiguration.writeFiles(configuration, directory, new NodeAddress("127.0.0.1", 8019), List.of(), _ -> List.of());
+        ClientConfiguration.writeFiles(
+                configuration, directory, new NodeAddress("127.0.0.1", 8019), List.of(), _ -> List.of());
 
         var client = new org.apache.hadoop.conf.Configuration(false);
         client.addResource(directory.resolve("hdfs-site.xml").toUri().toURL());

@@ -61,8 +61,7 @@ final class ReplicaFinalizer implements Cancellable {
     /** Finalizes the fenced replicas of {@code sources}, which must not be empty, or with {@code salvagesPrefix} replaces their corrupt ones. */
     void start(List<Integer> sources, boolean salvagesPrefix) {
         if (!mayReachMinimumCount(sources)) {
-            // A fenced replica still gives readers its length. One that is finalized under an uncommitted stamp does
-            // not.
+            // A node remembers the acknowledged lengths of only its latest recovered replicas.
             fail("fewer than the required " + block.minReplicaCount() + " nodes can hold the recovered replica");
             return;
         }
