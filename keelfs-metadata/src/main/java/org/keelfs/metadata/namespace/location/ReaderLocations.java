@@ -128,17 +128,16 @@ public final class ReaderLocations {
     private LocatedBlocks locateForStream(int file, CallContext context, Duration wait, boolean usesPlaceholders)
             throws ClientException {
         long fileId = inodes.getFileId(file);
-        BlockVersion unlocatedFirstBlock = locator.findUnlocatedBlock(file, 0, 0);
-        boolean awaitsFirstBlock =
-                unlocatedFirstBlock != null && !context.profile().waitsForSingleBlocks();
-        if (awaitsFirstBlock && reports.isReportImminent(unlocatedFirstBlock)) {
+        BlockVersion unlocatedFirstBlock =
+                context.profile().waitsForSingleBlocks() ? null : locator.findUnlocatedBlock(file, 0, 0);
+        if (unlocatedFirstBlock != null && reports.isReportImminent(unlocatedFirstBlock)) {
             waits.awaitBlock(context, fileId, unlocatedFirstBlock, wait);
         }
         LocatedBlocks located = listEmptyFirstBlock(locateWithTokens(file, 0, Long.MAX_VALUE, context));
         if (isFullyLocated(located)) {
             return located;
         }
-        if (awaitsFirstBlock && hasNoLocations(located)) {
+        if (unlocatedFirstBlock != null && hasNoLocations(located)) {
             waits.awaitBlock(context, fileId, unlocatedFirstBlock, wait);
             return located;
         }
