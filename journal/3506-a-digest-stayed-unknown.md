@@ -5,6 +5,4 @@
 **How it showed.** A Go client appended to a block at feature version 4. After further faults the upgrade was finalized, and three minutes later the block still had no holder digest. Nothing was lost or copied.
 Such a block's repair waits for every unreported node.
 
-**Cause.** Not traced. `HolderTracker` keeps a digest unknown while a shorter replica is unreported, and that record may outlive a holder that never reports one.
-
-**Not fixed,** and the seed is its only test.
+It was traced and fixed in [4052](4052-a-shorter-replica-that-did-not-exist.md).

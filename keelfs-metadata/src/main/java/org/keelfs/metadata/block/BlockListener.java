@@ -22,4 +22,9 @@ public interface BlockListener {
 
     /** Called on any thread, after a current replica has been removed, has turned corrupt or stale, or has left with its volume. */
     default void onCurrentReplicaLost(long blockId) {}
+
+    /** The same, for a listener that needs the replica's volume. */
+    default void onCurrentReplicaLost(long blockId, int volumeIndex) {
+        onCurrentReplicaLost(blockId);
+    }
 }

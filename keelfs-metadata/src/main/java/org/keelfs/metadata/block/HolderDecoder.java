@@ -16,7 +16,7 @@ public final class HolderDecoder {
     private static final int MAX_EXCLUDED_COUNT = 3;
 
     /** The two sums determine this many missing nodes. Further ones are searched for. */
-    private static final int SOLVED_COUNT = 2;
+    public static final int SOLVED_COUNT = 2;
 
     /** Bounds the time of one call to a few microseconds. */
     private static final int MAX_EQUATION_COUNT = 512;
@@ -28,7 +28,7 @@ public final class HolderDecoder {
 
     private final IntArrayList excludedNodes = new IntArrayList();
     private final IntArrayList missingNodes = new IntArrayList();
-    private final IntArrayList holders = new IntArrayList();
+    private final DistinctIntList holders = new DistinctIntList();
 
     private IntList knownNodes = IntList.of();
     private BitSet candidates = new BitSet(0);
@@ -40,14 +40,17 @@ public final class HolderDecoder {
     private boolean isMatchDoubtful;
 
     /**
-     * Returns the nodes of {@code digest}, which are valid until the next call, or null if no set or several match.
+     * Returns the nodes of {@code digest}, which are valid until the next call, or null if no set matches. If several do, it
+     * returns their union.
      *
      * @param newKnownNodes distinct nodes that probably belong to the set
      * @param newCandidates the nodes that are tried if more than two are missing
+     * @param mayLackKnownNodes whether the set is as likely to lack known nodes, so that a match does not end the search
      * @param rosterNodeCount an upper bound on the node indexes
      */
     public @Nullable IntList decodeDigest(
-            int digest, IntList newKnownNodes, BitSet newCandidates, int rosterNodeCount) {
+            int digest, IntList newKnownNodes, BitSet newCandidates, boolean mayLackKnownNodes, int rosterNodeCount) {
+        matchCount = 0;
         int knownDigest = HolderDigest.computeDigest(newKnownNodes);
         if (digest == HolderDigest.UNKNOWN || knownDigest == HolderDigest.UNKNOWN) {
             return null;
@@ -61,13 +64,13 @@ public final class HolderDecoder {
         knownNodes = newKnownNodes;
         candidates = newCandidates;
         nodeCount = Math.min(rosterNodeCount, HolderDigest.MAX_NODE_COUNT);
-        matchCount = 0;
+        holders.clear();
         int sum = HolderDigest.getSum(digest) - HolderDigest.getSum(knownDigest);
         int squareSum = HolderDigest.getSquareSum(digest) - HolderDigest.getSquareSum(knownDigest);
         int countDifference = HolderDigest.getCount(digest) - knownNodes.size();
         for (int excludedCount = Math.max(0, -countDifference);
                 excludedCount <= Math.min(MAX_EXCLUDED_COUNT, knownNodes.size())
-                        && (matchCount == 0 || isMatchDoubtful);
+                        && (matchCount == 0 || isMatchDoubtful || mayLackKnownNodes);
                 excludedCount++) {
             missingCount = countDifference + excludedCount;
             if (!isSearchable(excludedCount)) {
@@ -76,7 +79,12 @@ public final class HolderDecoder {
             isMatchDoubtful = false;
             excludeNodes(0, excludedCount, sum, squareSum);
         }
-        return matchCount == 1 ? holders : null;
+        return matchCount > 0 ? holders : null;
+    }
+
+    /** Returns whether the last {@link #decodeDigest} has returned the union of several sets. */
+    public boolean isAmbiguous() {
+        return matchCount > 1;
     }
 
     private boolean isSearchable(int excludedCount) {
@@ -155,8 +163,7 @@ public final class HolderDecoder {
         matchCount++;
         isMatchDoubtful = missingCount == SOLVED_COUNT
                 && !(candidates.get(missingNodes.getInt(0)) && candidates.get(missingNodes.getInt(1)));
-        holders.clear();
-        holders.addAll(missingNodes);
+        holders.addAllAbsent(missingNodes);
         for (int position = 0; position < knownNodes.size(); position++) {
             if (!excludedNodes.contains(knownNodes.getInt(position))) {
                 holders.add(knownNodes.getInt(position));

@@ -234,7 +234,7 @@ public final class ReplicaUpdater {
 
     private void notifyLoss(Replica replica) {
         for (BlockListener listener : blocks.getListeners()) {
-            listener.onCurrentReplicaLost(replica.blockId());
+            listener.onCurrentReplicaLost(replica.blockId(), replica.volumeIndex());
         }
     }
 

@@ -268,7 +268,11 @@ public final class Roster implements DurableState {
                 listeners.forEach(listener -> listener.onHolderDigestsChanged(edit.getHolderDigests()));
                 return;
             }
-            case REPLICA_BOUNDS, CHANGE_NOT_SET -> {
+            case REPLICA_BOUNDS -> {
+                listeners.forEach(listener -> listener.onReplicaBoundsChanged(edit.getReplicaBounds()));
+                return;
+            }
+            case CHANGE_NOT_SET -> {
                 return;
             }
         }

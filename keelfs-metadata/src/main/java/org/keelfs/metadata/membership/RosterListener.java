@@ -2,6 +2,7 @@ package org.keelfs.metadata.membership;
 
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.HolderDigests;
+import org.keelfs.metadata.proto.ReplicaBounds;
 
 /** Observes the roster on every server, while a record is applied. A call must not append an edit record. */
 public interface RosterListener {
@@ -21,4 +22,7 @@ public interface RosterListener {
 
     /** The roster itself is unchanged, so {@link #onRosterChanged} does not follow. */
     default void onHolderDigestsChanged(HolderDigests digests) {}
+
+    /** The roster itself is unchanged, so {@link #onRosterChanged} does not follow. */
+    default void onReplicaBoundsChanged(ReplicaBounds bounds) {}
 }

@@ -213,7 +213,7 @@ final class BlockAssessment {
         PossibleHolders possibleHolders = counts.possibleHolders();
         if (!possibleHolders.isEmpty()) {
             IntList namedNodes = decodeDigest(possibleHolders, denyingNodes);
-            if (namedNodes == null) {
+            if (namedNodes == null || isUnionTooLarge(counts, namedNodes)) {
                 // Later reports can make the digest decodable, so it must not lack a node.
                 hasKeptUndecodedDigest = addedNodes.isEmpty() && (holderNodes.isEmpty() || !hasUncountedReplica());
                 return hasKeptUndecodedDigest ? cluster.blocks().getHolderDigest(blockId) : HolderDigest.UNKNOWN;
@@ -245,7 +245,10 @@ final class BlockAssessment {
             return unreportedNodes;
         }
         collectReportedHolders();
-        IntList namedNodes = decodeDigest(possibleHolders, IntList.of());
+        IntList namedNodes =
+                !cluster.hasHolderDigests() && evidence.getBounds().areAllHoldersKnown(blockId, getReplicaCount())
+                        ? holderNodes
+                        : decodeDigest(possibleHolders, IntList.of());
         for (int position = 0; namedNodes != null && position < namedNodes.size(); position++) {
             addUnreportedNode(counts, namedNodes.getInt(position), maxCount);
         }
@@ -365,7 +368,7 @@ final class BlockAssessment {
         }
     }
 
-    /** Returns the nodes that the journaled digest names, or null if {@code holderNodes} and {@code formerHolders} do not tell. */
+    /** Returns the nodes that the journaled digest may name, or null if {@code holderNodes} and {@code formerHolders} do not tell. */
     private @Nullable IntList decodeDigest(PossibleHolders possibleHolders, IntList formerHolders) {
         likelyNodes.clear();
         likelyNodes.addAllAbsent(holderNodes);
@@ -377,7 +380,19 @@ final class BlockAssessment {
                         cluster.blocks().getHolderDigest(blockId),
                         likelyNodes,
                         possibleHolders.candidates(),
+                        hasUncountedReplica(),
                         cluster.roster().getNodeCount());
+    }
+
+    /** Returns whether {@code namedNodes} unites several sets, and a digest of its unreported nodes might not be decodable either. */
+    private boolean isUnionTooLarge(NodeCounts counts, IntList namedNodes) {
+        return decoder.isAmbiguous()
+                && namedNodes
+                                .intStream()
+                                .filter(nodeIndex ->
+                                        !holderNodes.contains(nodeIndex) && mayHoldUnreportedReplica(counts, nodeIndex))
+                                .count()
+                        > HolderDecoder.SOLVED_COUNT;
     }
 
     private void addUnreportedNode(NodeCounts counts, int nodeIndex, int maxCount) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.membership.RosterNode;
@@ -62,13 +63,44 @@ final class PendingReplicaAuditor {
         resetNodes.removeIf((int nodeIndex) -> !evidence.isAwaited(nodeIndex));
         evidence.pollOverdueBlocks(REPORT_TIMEOUT, MAX_BLOCKS_PER_AUDIT).forEach(blockId -> {
             for (int nodeIndex : evidence.getAwaitedNodes(blockId)) {
-                if (outstandingCount < MAX_OUTSTANDING_COUNT
-                        && cluster.liveness().isResponsive(nodeIndex)) {
+                if (mayAsk(nodeIndex)) {
                     askNode(cluster.getVersion(blockId), nodeIndex);
                 }
             }
             blockEnqueuer.accept(blockId);
         });
+        evidence.pollBlocksWithShorterReplica(REPORT_TIMEOUT, MAX_BLOCKS_PER_AUDIT)
+                .forEach(blockId -> {
+                    for (int nodeIndex : evidence.getNodesWithShorterReplica(blockId)) {
+                        if (cluster.isClosed(blockId) && mayAsk(nodeIndex)) {
+                            askForShorterReplica(cluster.getVersion(blockId), nodeIndex);
+                        }
+                    }
+                    blockEnqueuer.accept(blockId);
+                });
+    }
+
+    private boolean mayAsk(int nodeIndex) {
+        return outstandingCount < MAX_OUTSTANDING_COUNT && cluster.liveness().isResponsive(nodeIndex);
+    }
+
+    /** A node that has a replica of any version answers with a mismatch, and then reports that replica. */
+    private void askForShorterReplica(ReplicaVersion version, int nodeIndex) {
+        outstandingCount++;
+        orders.sendConfirmOrder(nodeIndex, version, false, result -> {
+            outstandingCount--;
+            if (hasNoReplica(nodeIndex, result) && cluster.isCurrent(version)) {
+                evidence.removeShorterReplica(version.getBlockId(), nodeIndex);
+                blockEnqueuer.accept(version.getBlockId());
+            }
+        });
+    }
+
+    private boolean hasNoReplica(int nodeIndex, OrderResult result) {
+        return result.getOutcome() == Outcome.OUTCOME_NOT_FOUND
+                || (result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
+                        && cluster.accounting()
+                                .areOtherVolumesLostOrFailed(nodeIndex, result.getSearchedVolumeIdsList()));
     }
 
     private boolean isReporting(int nodeIndex) {
@@ -105,11 +137,9 @@ final class PendingReplicaAuditor {
                 resetNodes.remove(nodeIndex);
             }
             boolean lacksReplica = switch (result.getOutcome()) {
-                case OUTCOME_NOT_FOUND, OUTCOME_MISMATCH -> true;
-                case OUTCOME_VOLUME_UNAVAILABLE ->
-                    cluster.accounting().areOtherVolumesLostOrFailed(nodeIndex, result.getSearchedVolumeIdsList());
+                case OUTCOME_MISMATCH -> true;
                 case OUTCOME_REFUSED -> handleRefusal(nodeIndex);
-                default -> false;
+                default -> hasNoReplica(nodeIndex, result);
             };
             if (lacksReplica && cluster.isCurrent(version)) {
                 copies.recordDenial(version.getBlockId(), nodeIndex);

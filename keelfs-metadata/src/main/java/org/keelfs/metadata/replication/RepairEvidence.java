@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.order.proto.ReplicaVersion;
@@ -53,6 +54,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final SlotSet slotsOpenedAfterStart;
 
     private final PendingDeletions pendingDeletions;
+    private final ReplicaBoundTracker bounds;
 
     /** The closed blocks whose journaled holder digest may differ from the computed one. */
     private final SlotSet outdatedSlots;
@@ -84,6 +86,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
         shorterReplicas = new BlockNodeQueue(memory, "shorter-replicas");
+        bounds = new ReplicaBoundTracker(cluster, memory);
+        blocks.addListener(bounds);
+        cluster.roster().addListener(bounds);
         blocks.addListener(this);
         cluster.roster().addListener(this);
         cluster.locations().addBlockReportListener(this);
@@ -176,13 +181,14 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     public void onReplicaChanged(long blockId) {
         int[] _ = getAwaitedNodes(blockId);
         if (shorterReplicas.size() > 0) {
-            shorterReplicas.removeIf(blockId, nodeIndex -> hasReportedFinalizedReplica(blockId, nodeIndex));
+            int[] _ = getNodesWithShorterReplica(blockId);
         }
     }
 
     @Override
     public void close() {
         stopSweep();
+        blocks.removeListener(bounds);
         blocks.removeListener(this);
         cluster.locations().removeBlockReportListener(this);
     }
@@ -208,6 +214,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     void setActive(boolean active) {
         this.active = active;
+        bounds.setActive(active);
+    }
+
+    ReplicaBoundTracker getBounds() {
+        return bounds;
     }
 
     QueuedSlots getQueuedSlots() {
@@ -267,6 +278,18 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
     }
 
+    /** Returns the nodes that may have an unreported shorter replica, after dropping those that have reported it or are lost. */
+    int[] getNodesWithShorterReplica(long blockId) {
+        shorterReplicas.removeIf(
+                blockId, nodeIndex -> hasReportedFinalizedReplica(blockId, nodeIndex) || isLost(nodeIndex));
+        return shorterReplicas.getNodes(blockId);
+    }
+
+    /** Records that the node has said that it has no replica at all. */
+    void removeShorterReplica(long blockId, int nodeIndex) {
+        shorterReplicas.removeIf(blockId, other -> other == nodeIndex);
+    }
+
     boolean hasUnreportedShorterReplica(long blockId) {
         return shorterReplicas.getNodes(blockId).length > 0;
     }
@@ -279,14 +302,24 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     /** Returns up to {@code maxCount} blocks that have awaited a node for {@code age}, and restarts their wait. */
     LongList pollOverdueBlocks(Duration age, int maxCount) {
+        return pollOverdueBlocks(awaitedNodes, this::getAwaitedNodes, age, maxCount);
+    }
+
+    /** Like {@link #pollOverdueBlocks(Duration, int)}, for the unreported shorter replicas. */
+    LongList pollBlocksWithShorterReplica(Duration age, int maxCount) {
+        return pollOverdueBlocks(shorterReplicas, this::getNodesWithShorterReplica, age, maxCount);
+    }
+
+    private LongList pollOverdueBlocks(
+            BlockNodeQueue queue, LongFunction<int[]> remainingNodes, Duration age, int maxCount) {
         long nowNanos = cluster.nowNanos();
         LongList blockIds = new LongArrayList();
-        while (awaitedNodes.size() > 0
+        while (queue.size() > 0
                 && blockIds.size() < maxCount
-                && nowNanos - awaitedNodes.getFirstInsertionNanos() >= age.toNanos()) {
-            long blockId = awaitedNodes.getFirstBlockId();
-            for (int nodeIndex : getAwaitedNodes(blockId)) {
-                awaitedNodes.addLast(blockId, nodeIndex, nowNanos);
+                && nowNanos - queue.getFirstInsertionNanos() >= age.toNanos()) {
+            long blockId = queue.getFirstBlockId();
+            for (int nodeIndex : remainingNodes.apply(blockId)) {
+                queue.addLast(blockId, nodeIndex, nowNanos);
             }
             blockIds.add(blockId);
         }
@@ -382,8 +415,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
         IntList currentNodes =
                 DistinctIntList.copyOf(IntList.of(cluster.locations().getCurrentNodes(blockId)));
-        return nodeIndex ->
-                currentNodes.contains(nodeIndex) || (cluster.roster().isLost(nodeIndex) && !isStreaming(nodeIndex));
+        return nodeIndex -> currentNodes.contains(nodeIndex) || isLost(nodeIndex);
+    }
+
+    private boolean isLost(int nodeIndex) {
+        return cluster.roster().isLost(nodeIndex) && !isStreaming(nodeIndex);
     }
 
     /** A lost node gets new replicas as soon as one volume is streaming, which is before its return is journaled. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HolderDecoderTest {
     private static final int TRIAL_COUNT = 20_000;
@@ -73,6 +75,23 @@ class HolderDecoderTest {
         assertThat(absentCount).isLessThanOrEqualTo(maxAbsentCount);
     }
 
+    /** Three holders are among 135 candidates, and the only known node is a holder or not. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsEveryHolderOfAnAmbiguousDigest(boolean lacksKnownNode) {
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+            IntList nodes = IntArrayList.toList(random.ints(0, 900).distinct().limit(136));
+            BitSet candidates = new BitSet();
+            nodes.subList(1, nodes.size()).forEach((int node) -> candidates.set(node));
+            IntList holders = nodes.subList(lacksKnownNode ? 1 : 0, 4);
+
+            IntList decoded = decoder.decodeDigest(
+                    HolderDigest.computeDigest(holders), nodes.subList(0, 1), candidates, lacksKnownNode, 900);
+
+            assertThat((List<Integer>) decoded).containsAll(holders).hasSizeLessThanOrEqualTo(10);
+        }
+    }
+
     @Test
     void decodesASetWithASaturatedCountOnlyIfAllNodesAreKnown() {
         IntList holders = IntArrayList.toList(IntStream.range(0, 20));
@@ -89,7 +108,8 @@ class HolderDecoderTest {
     }
 
     private @Nullable Set<Integer> decodeDigest(IntList holders, IntList knownNodes, BitSet candidates, int nodeCount) {
-        IntList decoded = decoder.decodeDigest(HolderDigest.computeDigest(holders), knownNodes, candidates, nodeCount);
-        return decoded == null ? null : Set.copyOf(decoded);
+        IntList decoded =
+                decoder.decodeDigest(HolderDigest.computeDigest(holders), knownNodes, candidates, false, nodeCount);
+        return decoded == null || decoder.isAmbiguous() ? null : Set.copyOf(decoded);
     }
 }

@@ -152,6 +152,11 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     }
 
     @Override
+    public boolean isAnotherRackReconnecting(int[] members, int writableNodeCount) {
+        return false;
+    }
+
+    @Override
     public boolean mayReopenBlock(long blockId) {
         return true;
     }

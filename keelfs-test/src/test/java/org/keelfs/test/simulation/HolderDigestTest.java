@@ -3,16 +3,23 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,7 +31,9 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.block.HolderDigest;
 import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.membership.Roster;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.Replica;
@@ -331,6 +340,56 @@ class HolderDigestTest {
         cluster.runSeconds(10);
 
         cluster.assertOrderCounts(1, 0);
+    }
+
+    /** Two triples of lost nodes have the same digest, and neither has the unreported node. */
+    @Test
+    void repairsABlockWhoseDigestIsAmbiguousBesideAnUnreportedNode() throws IOException {
+        int nodeCount = 74;
+        ScriptedCluster cluster = new ScriptedCluster(1, nodeCount, Map.of());
+        Roster roster = cluster.nodes
+                .findServer(cluster.awaitActiveServer())
+                .getInstance()
+                .getState()
+                .roster();
+        List<SimulatedNode> lostNodes = findTriplesWithEqualDigest(nodeCount)
+                .intStream()
+                .mapToObj(nodeIndex ->
+                        cluster.simulation.getNode(roster.getNode(nodeIndex).name()))
+                .toList();
+        List<SimulatedNode> otherNodes = new ArrayList<>(cluster.nodes.storageMachines);
+        otherNodes.removeAll(lostNodes);
+        int[] holderIndexes = Stream.concat(
+                        lostNodes.stream().limit(3), otherNodes.stream().limit(1))
+                .mapToInt(cluster.nodes.storageMachines::indexOf)
+                .toArray();
+        long blockId = cluster.writeFile("/file", 4, holderIndexes);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        lostNodes.forEach(SimulatedNode::crash);
+        otherNodes.getLast().crash();
+        cluster.restartServers();
+        cluster.runSeconds(5);
+
+        cluster.killAndDeclareLost(lostNodes.toArray(SimulatedNode[]::new));
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(3, 0);
+        cluster.assertReplicas(blockId, 4, BLOCK_LENGTH);
+    }
+
+    /** Returns the six node indexes of two triples. */
+    private static IntList findTriplesWithEqualDigest(int nodeCount) {
+        Map<Integer, IntList> triplesByDigest = new HashMap<>();
+        for (Set<Integer> triple : Sets.combinations(ContiguousSet.closedOpen(0, nodeCount), 3)) {
+            IntList nodeIndexes = new IntArrayList(triple);
+            IntList otherIndexes = triplesByDigest.put(HolderDigest.computeDigest(nodeIndexes), nodeIndexes);
+            if (otherIndexes != null) {
+                nodeIndexes.addAll(otherIndexes);
+                return nodeIndexes;
+            }
+        }
+        throw new AssertionError("no two triples of " + nodeCount + " nodes have the same digest");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
@@ -21,6 +22,38 @@ class NeedlessCopyTest {
     private final SimulatedNode[] firstRack = {
         cluster.getStorageNode(0), cluster.getStorageNode(3), cluster.getStorageNode(6)
     };
+
+    /** All nodes restart, and the first three to report are in two racks. */
+    @Test
+    void placesNoBlockInTwoRacksWhileMostNodesReconnect() throws IOException {
+        ScriptedCluster largeCluster = new ScriptedCluster(1, 12, Map.of());
+        restartOnlyNodesOfTwoRacks(largeCluster);
+
+        assertThatThrownBy(() -> largeCluster.writeFile("/early", 3)).hasMessageContaining("reconnecting");
+
+        largeCluster.nodes.startStoppedNodes();
+        largeCluster.runSeconds(1);
+        largeCluster.writeFile("/file", 3);
+        largeCluster.runSeconds(20);
+        largeCluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void placesABlockInTwoRacksOnceTheOtherNodesAreAbsent() throws IOException {
+        ScriptedCluster largeCluster = new ScriptedCluster(1, 12, Map.of());
+        restartOnlyNodesOfTwoRacks(largeCluster);
+        largeCluster.runSeconds(11);
+
+        assertThat(largeCluster.countRacks(largeCluster.writeFile("/file", 3))).isEqualTo(2);
+    }
+
+    @Test
+    void placesABlockInTwoRacksAtOnceAfterOneRackHasFailed() throws IOException {
+        Arrays.stream(firstRack).forEach(SimulatedNode::crash);
+        cluster.runSeconds(1);
+
+        assertThat(cluster.countRacks(cluster.writeFile("/file", 3))).isEqualTo(2);
+    }
 
     @Test
     void doesNotRepeatACopyWhoseResultIsLost() throws IOException {
@@ -149,5 +182,13 @@ class NeedlessCopyTest {
         ReceivedOrder received = cluster.orders.getFirst();
         assertThat(received.order().hasCopy()).isTrue();
         return received.node();
+    }
+
+    private static void restartOnlyNodesOfTwoRacks(ScriptedCluster largeCluster) {
+        largeCluster.nodes.storageMachines.forEach(SimulatedNode::crash);
+        for (int nodeIndex : new int[] {0, 1, 3}) {
+            largeCluster.nodes.startNode(largeCluster.getStorageNode(nodeIndex));
+        }
+        largeCluster.runSeconds(1);
     }
 }

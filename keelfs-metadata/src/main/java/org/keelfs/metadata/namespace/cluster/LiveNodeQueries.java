@@ -1,6 +1,8 @@
 package org.keelfs.metadata.namespace.cluster;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
@@ -97,5 +99,24 @@ public final class LiveNodeQueries implements NodeQueries {
                     .count();
         }
         return liveness.countReconnectingNodes(accounting);
+    }
+
+    @Override
+    public boolean isAnotherRackReconnecting(int[] members, int writableNodeCount) {
+        int maxReconnectingCount = 2 * writableNodeCount;
+        if (roster.getNodeCount() - writableNodeCount <= maxReconnectingCount) {
+            return false;
+        }
+        BitSet rackIndexes = new BitSet();
+        Arrays.stream(members)
+                .forEach(nodeIndex -> rackIndexes.set(roster.getNode(nodeIndex).rackIndex()));
+        if (rackIndexes.cardinality() == members.length) {
+            return false;
+        }
+        List<RosterNode> nodes = liveness.streamReconnectingNodes(accounting)
+                .filter(node -> !roster.isAbsent(node.index()) && !roster.isLost(node.index()))
+                .toList();
+        return nodes.size() > maxReconnectingCount
+                && nodes.stream().anyMatch(node -> !rackIndexes.get(node.rackIndex()));
     }
 }

@@ -26,4 +26,10 @@ public interface NodeQueries {
 
     /** Returns the number of nodes that get no blocks now, but have not been away long enough to be called silent. */
     int countReconnectingNodes();
+
+    /**
+     * Returns whether {@code members} share a rack only because most nodes are reconnecting: more than twice {@code
+     * writableNodeCount}, and one of them in another rack. A node counts until its absence is journaled.
+     */
+    boolean isAnotherRackReconnecting(int[] members, int writableNodeCount);
 }

@@ -148,6 +148,11 @@ public final class PipelineCalls {
                             + " storage nodes, but only " + members.length + " can take it, with "
                             + excludedNodes.length + " excluded by the client");
         }
+        if (cluster.nodes()
+                .isAnotherRackReconnecting(members, cluster.placement().getWritableNodeCount())) {
+            // The block would need a rack move moments later.
+            throw new ClientException(ErrorKind.RETRIABLE, "Most storage nodes are reconnecting");
+        }
         cluster.openBlocks().recordSessions(members);
         AddBlockEdit.Builder edit = AddBlockEdit.newBuilder()
                 .setInode(file)
