@@ -1,6 +1,5 @@
 package org.keelfs.metadata.admin;
 
-import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -119,10 +118,15 @@ public final class RepairReports {
     }
 
     void checkBlocks(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
-        scanBlocks(
-                new BitSet(),
-                getMaxListedCount(request),
-                (scan, absentVolumes) -> reply.succeed(createReport(scan, absentVolumes)));
+        int maxListedCount = getMaxListedCount(request);
+        SnapshotLosses losses = new SnapshotLosses(maxListedCount);
+        // The scan comes last, so that its verdicts are the freshest part of the report.
+        walker.visitSnapshotLosses(
+                losses::addBlock,
+                () -> scanBlocks(
+                        new BitSet(),
+                        maxListedCount,
+                        (scan, absentVolumes) -> reply.succeed(losses.addToReport(createReport(scan, absentVolumes)))));
     }
 
     /** Scans without {@code excludedVolumes} and the volumes that do not answer now. {@code callback} also gets the union of both. */
@@ -171,29 +175,12 @@ public final class RepairReports {
     private void walkPath(String path, int maxListedCount, BitSet awaitedVolumes, Reply<FsckReport> reply)
             throws ClientException {
         BlockCounter counter = repair.createBlockCounter(awaitedVolumes, maxListedCount);
-        FsckReport.Builder snapshotLosses = FsckReport.newBuilder();
+        SnapshotLosses losses = new SnapshotLosses(maxListedCount);
         walker.visitBlocks(
                 path,
                 counter::addBlock,
-                (blockId, filePath) -> {
-                    snapshotLosses.setLostBlocks(snapshotLosses.getLostBlocks() + 1);
-                    if (snapshotLosses.getUnreadableBlocksCount() < maxListedCount) {
-                        snapshotLosses
-                                .addUnreadableBlocksBuilder()
-                                .setBlockId(blockId)
-                                .setPath(filePath)
-                                .setLost(true);
-                    }
-                },
-                () -> {
-                    FsckReport report = createReport(counter.getTotals(), awaitedVolumes);
-                    reply.succeed(report.toBuilder()
-                            .setLostBlocks(report.getLostBlocks() + snapshotLosses.getLostBlocks())
-                            .addAllUnreadableBlocks(Iterables.limit(
-                                    snapshotLosses.getUnreadableBlocksList(),
-                                    Math.max(0, maxListedCount - report.getUnreadableBlocksCount())))
-                            .build());
-                });
+                losses::addBlock,
+                () -> reply.succeed(losses.addToReport(createReport(counter.getTotals(), awaitedVolumes))));
     }
 
     /** A node in maintenance may hold a file that it cannot open, so a lost block waits for it until its loss is declared. */

@@ -2,6 +2,8 @@ package org.keelfs.metadata.admin;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +25,8 @@ import org.keelfs.metadata.namespace.access.ResolvedPath;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.snapshot.DirectorySnapshot;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.SavedInodes;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.SliceBudget;
 
@@ -64,15 +68,35 @@ final class SubtreeWalker {
         if (resolved.isInSnapshots() && snapshot == null) {
             throw new ClientException(ErrorKind.INVALID_ARGUMENT, "Name one of the snapshots in " + path);
         }
-        if (walks.size() == MAX_WALK_COUNT) {
+        if (walks.size() >= MAX_WALK_COUNT) {
             throw new ClientException(ErrorKind.RETRIABLE, MAX_WALK_COUNT + " checks of a path are already running");
         }
-        walks.add(new Walk(
-                namespace.getInodes().getLiveInode(resolved.getInode()),
-                snapshot == null ? SnapshotTrees.LIVE_ID : snapshot.id(),
-                blockVisitor,
-                lossVisitor,
-                callback));
+        Walk walk =
+                new Walk(snapshot == null ? SnapshotTrees.LIVE_ID : snapshot.id(), blockVisitor, lossVisitor, callback);
+        walk.pushCursor(namespace.getInodes().getLiveInode(resolved.getInode()), ByteString.EMPTY);
+        startWalk(walk);
+    }
+
+    /** Calls {@code lossVisitor} once for each block that a declared loss has dropped or shortened in any snapshot, and then {@code callback}. */
+    void visitSnapshotLosses(BiConsumer<Long, String> lossVisitor, Runnable callback) {
+        LongSet blockIds = new LongOpenHashSet();
+        BiConsumer<Long, String> distinctVisitor = (blockId, path) -> {
+            if (blockIds.add(blockId.longValue())) {
+                lossVisitor.accept(blockId, path);
+            }
+        };
+        Walk walk = new Walk(SnapshotTrees.LIVE_ID, _ -> {}, distinctVisitor, callback);
+        walk.nextSavedRow =
+                namespace.getInodes().getSavedInodes().getAllocator().getHighestRow();
+        if (walk.isFinished()) {
+            callback.run();
+        } else {
+            startWalk(walk);
+        }
+    }
+
+    private void startWalk(Walk walk) {
+        walks.add(walk);
         if (walks.size() == 1) {
             cluster.applyLoop().execute(this::runSlice);
         }
@@ -98,32 +122,30 @@ final class SubtreeWalker {
     }
 
     private final class Walk {
-        private final int snapshotId;
         private final LongConsumer blockVisitor;
         private final BiConsumer<Long, String> lossVisitor;
         private final Runnable callback;
         private final Deque<Cursor> cursors = new ArrayDeque<>();
         private final Queue<BlockVersion> snapshotBlocks = new ArrayDeque<>();
         private long nextBlockId = BlockTable.NO_BLOCK;
+        private int snapshotId;
+
+        /** The saved inodes up to this row remain to be visited. */
+        private int nextSavedRow;
 
         /** The file of {@code snapshotBlocks}. */
         private int snapshotInode;
 
-        Walk(
-                int inode,
-                int snapshotId,
-                LongConsumer blockVisitor,
-                BiConsumer<Long, String> lossVisitor,
-                Runnable callback) {
+        Walk(int snapshotId, LongConsumer blockVisitor, BiConsumer<Long, String> lossVisitor, Runnable callback) {
             this.lossVisitor = lossVisitor;
             this.snapshotId = snapshotId;
             this.blockVisitor = blockVisitor;
             this.callback = callback;
-            pushCursor(inode, ByteString.EMPTY);
         }
 
         boolean isFinished() {
             return cursors.isEmpty()
+                    && nextSavedRow == 0
                     && snapshotBlocks.isEmpty()
                     && !cluster.blocks().exists(nextBlockId);
         }
@@ -139,6 +161,10 @@ final class SubtreeWalker {
                 visitSnapshotBlock(snapshotBlock);
                 return;
             }
+            if (nextSavedRow > 0) {
+                visitSavedRow(nextSavedRow--);
+                return;
+            }
             Cursor cursor = cursors.pop();
             if (snapshotId != SnapshotTrees.LIVE_ID) {
                 advanceInSnapshot((int) cursor.fileId(), cursor.lastName());
@@ -149,6 +175,20 @@ final class SubtreeWalker {
                 pushChildren(inode, cursor.lastName());
             } else if (inode != 0) {
                 nextBlockId = namespace.getFileBlocks().getFirstBlock(inode);
+            }
+        }
+
+        /** A file that loses bytes leaves their blocks to its newest saved inode, so the others need no visit. */
+        private void visitSavedRow(int row) {
+            InodeTable inodes = namespace.getInodes();
+            SavedInodes saved = inodes.getSavedInodes();
+            int copy = saved.findCopy(row);
+            if (copy != 0
+                    && !inodes.isDirectory(copy)
+                    && saved.getField(copy, SavedInodes.Field.FIRST_RETAINED_BLOCK) != 0) {
+                snapshotId = saved.getField(copy, SavedInodes.Field.HOLDER_ID);
+                snapshotInode = inodes.getLiveInode(copy);
+                snapshotBlocks.addAll(namespace.getFileBlocks().listViewBlocks(copy));
             }
         }
 

@@ -18,7 +18,6 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.NodeSelection;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
-import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** What an operator is told to be safe or lost rests on evidence that is newer than the question. */
@@ -156,13 +155,13 @@ class FreshEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "fsck without a path omits a snapshot's block that a declared loss has dropped",
-            failure = "the lost blocks")
     void fsckOfAllBlocksListsASnapshotsDroppedBlock() throws IOException {
         dropBlockOfSnapshot();
 
         assertThat(runFsck().getLostBlocks()).as("the lost blocks").isEqualTo(1);
+
+        cluster.call(new ClientRequest.DeleteSnapshot("/", "before"));
+        assertThat(runFsck().getLostBlocks()).isZero();
     }
 
     @Test
