@@ -39,6 +39,12 @@ final class FaultInjector {
     private static final int MAX_GAP_MILLIS = 1500;
     private static final int POLL_MILLIS = 50;
 
+    /** Outlasts the time for which the checkers attribute a delay to a fault that has ended. */
+    private static final Duration QUIET_TIME = Duration.ofSeconds(11);
+
+    /** Outlasts the time for which a router holds changes after the last report. */
+    private static final Duration STALL_TIME = Duration.ofSeconds(6);
+
     /** Fewer replicas can all belong to files that the clients delete before the deadline. */
     private static final int MIN_REPAIRED_REPLICA_COUNT = 100;
 
@@ -53,9 +59,11 @@ final class FaultInjector {
     private final JsonLines<Fault> faultLog;
     private final Random random;
     private final boolean mayDestroyReplicas;
+    private final boolean checksRefusalTimes;
     private final List<Future<Fault>> pendingOutages = new ArrayList<>();
 
-    FaultInjector(LocalCluster cluster, JsonLines<Fault> faultLog, long seed, boolean mayDestroyReplicas) {
+    FaultInjector(LocalCluster cluster, JsonLines<Fault> faultLog, long seed, boolean mayDestroyReplicas, boolean checksRefusalTimes) {
+        this.checksRefusalTimes = checksRefusalTimes;
         this.mayDestroyReplicas = mayDestroyReplicas;
         this.cluster = cluster;
         this.faultLog = faultLog;
@@ -96,6 +104,10 @@ final class FaultInjector {
         }
         steps.add(() -> killNodes(this::waitBriefly, drawNodes(NodeKind.ROUTER, 1)));
         Collections.shuffle(steps, random);
+        steps.add(this::holdChangesForGracePeriod);
+        if (checksRefusalTimes) {
+            steps.add(this::holdSafeModeWithoutFaults);
+        }
         for (Step step : steps) {
             Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
             step.run();
@@ -137,10 +149,32 @@ final class FaultInjector {
                     logPendingOutages();
                     var _ = cluster.getActiveServerName();
                     Thread.sleep(MAX_FAULT_MILLIS);
+                    if (checksRefusalTimes) {
+                        Thread.sleep(STALL_TIME);
+                        logPeriod(Kind.STALLED_REPORTS);
+                    }
                 },
                 drawNodes(
                         NodeKind.STORAGE_NODE,
                         cluster.getNodeNames(NodeKind.STORAGE_NODE).size() - 1));
+    }
+
+    /** With one node unreported, the routers hold changes for the whole grace period, while the server answers reads. */
+    private void holdChangesForGracePeriod() throws IOException, InterruptedException {
+        killNodes(
+                () -> {
+                    killNodes(() -> {}, drawNodes(NodeKind.METADATA_SERVER, 2));
+                    logPendingOutages();
+                    cluster.waitUntilWritable();
+                },
+                drawNodes(NodeKind.STORAGE_NODE, 1));
+    }
+
+    private void holdSafeModeWithoutFaults() throws IOException, InterruptedException {
+        Thread.sleep(QUIET_TIME);
+        runAdminCommand("safemode", "enter", "--reason", "fault test");
+        logPeriod(Kind.MANUAL_SAFE_MODE);
+        runAdminCommand("safemode", "leave", "--reason", "fault test", "--yes");
     }
 
     private void logPeriod(Kind kind) throws IOException, InterruptedException {

@@ -28,7 +28,9 @@ final class LocalRun {
     private static final Map<String, String> SETTINGS = Map.of(
             "storage.log-replica-changes",
             "true",
-            "membership.silence-timeout",
+            // A read that is blocked behind a held change shows only if the hold is well above the time for delivery.
+"safemode.grace-period", "4s",
+"membership.silence-timeout",
             "3s",
             "membership.absence-timeout",
             PARAMETERS.absenceTimeout().toSeconds() + "s",
@@ -38,7 +40,7 @@ final class LocalRun {
     private LocalRun() {}
 
     /** Runs {@code roundCount} rounds of {@link FaultInjector} on a new cluster, and checks the record. */
-    static Findings runAndCheck(RunDirectory directory, int roundCount, LoadParameters load, boolean hasS3Clients)
+    static Findings runAndCheck(RunDirectory directory, int roundCount, LoadParameters load, boolean hasS3Clients, boolean checksRefusalTimes)
             throws IOException, InterruptedException {
         Files.createDirectories(directory.path());
         try (JsonLines<Fault> faultLog = new JsonLines<>(directory.getFaultFile());
@@ -56,7 +58,7 @@ final class LocalRun {
                     directory.getDriverDirectory());
             workload.startDuplicatingClients(load.maxThinkTime());
             FaultInjector injector =
-                    new FaultInjector(cluster, faultLog, load.seed(), Collections.min(load.replications()) >= 3);
+                    new FaultInjector(cluster, faultLog, load.seed(), Collections.min(load.replications()) >= 3, checksRefusalTimes);
             for (int round = 0; round < roundCount; round++) {
                 injector.runRound(PARAMETERS);
             }

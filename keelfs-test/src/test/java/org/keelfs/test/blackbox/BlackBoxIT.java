@@ -19,7 +19,8 @@ class BlackBoxIT {
                 new RunDirectory(directory),
                 1,
                 new LoadParameters(1, Duration.ofMillis(50), List.of((short) 3), false),
-                /* hasS3Clients= */ false);
+                /* hasS3Clients= */ false,
+/* checksRefusalTimes= */ false);
 
         assertThat(findings.getViolations().keySet())
                 .as("%s%n%s", directory, findings.formatReport())

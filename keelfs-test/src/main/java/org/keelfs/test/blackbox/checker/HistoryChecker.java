@@ -19,6 +19,7 @@ public final class HistoryChecker {
             List<Operation> history, List<Fault> faults, List<StorageEvent> events, ClusterParameters parameters) {
         Findings findings = new Findings();
         faults.forEach(fault -> findings.incrementCount("faults: " + fault.kind()));
+        ReplicaTimeline timeline = new ReplicaTimeline(events, faults);
         List<CurrentBlock> blocks = new ArrayList<>();
         List<ReopenedBlock> reopenedBlocks = new ArrayList<>();
         history.stream()
@@ -28,7 +29,7 @@ public final class HistoryChecker {
                         operation -> operation.request().subject(), TreeMap::new, Collectors.toList()))
                 .values()
                 .forEach(operations -> {
-                    AvailabilityChecker.checkFailures(operations, faults, findings);
+                    AvailabilityChecker.checkFailures(operations, faults, timeline, findings);
                     if (operations.getFirst().kind().isNamespaceCall()) {
                         LinearizabilityChecker.checkDirectory(operations, findings);
                     } else {
@@ -48,7 +49,7 @@ public final class HistoryChecker {
                 .forEach(safeMode -> new SafeModeChecker(safeMode, faults).checkSafeMode(history, events, findings));
         new WaitingChecker(history, faults, findings).checkCalls();
 
-        ReplicaTimeline timeline = new ReplicaTimeline(events, faults);
+        
         blocks.forEach(current -> checkMinimumReplicas(current, timeline, findings));
         new OrderChecker(parameters, blocks, timeline, events, faults).checkOrders(reopenedBlocks, findings);
         new StartupChecker(blocks, timeline, events, faults).checkRestarts(history, findings);

@@ -1,5 +1,6 @@
 package org.keelfs.test.blackbox.checker;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.Set;
 import org.keelfs.test.blackbox.history.ClientType;
@@ -16,14 +17,22 @@ final class StorageFaultRules {
 
     private static final Set<Kind> KINDS_WITH_REPLICATION = Set.of(Kind.CREATE, Kind.PUT, Kind.SET_REPLICATION);
 
+    /** The calls that leave a closed file's blocks as they are. */
+    private static final Set<Kind> BLOCK_KEEPING_KINDS = Set.of(Kind.MOVE, Kind.SET_REPLICATION);
+
+    /** The time for the report of a new replica to arrive. */
+    private static final long REPORT_MICROS = 5_000_000;
+
     private final List<Operation> history;
     private final List<Fault> faults;
+    private final ReplicaTimeline timeline;
 
     /** Whether every block of the file has at least two replicas or pipeline members (P1). */
     private final boolean hasRedundancy;
 
     /** The file's {@code history} is sorted by start time. */
-    StorageFaultRules(List<Operation> history, List<Fault> faults) {
+    StorageFaultRules(List<Operation> history, List<Fault> faults, ReplicaTimeline timeline) {
+        this.timeline = timeline;
         this.history = history;
         this.faults = faults;
         hasRedundancy = history.stream()
@@ -42,7 +51,42 @@ final class StorageFaultRules {
                     && call.kind().getRole() == Role.FILE_CHANGE
                     && overlapsServerRestart(fault);
         }
+        if (call.clientType().retriesCalls()
+                && call.kind().getRole() == Role.FILE_READ
+                && !overlapsServerRestart(fault)
+                && hasUnaffectedReplicas(call)) {
+            return false;
+        }
         return !hasRedundancy || mayFailOnOneNode(fault, call) || countAffectedNodes(call) > 1;
+    }
+
+    /** Returns whether the file was closed throughout {@code read}, and each block had a replica on a node that no fault affected. */
+    private boolean hasUnaffectedReplicas(Operation read) {
+        Optional<Operation> listing = history.stream()
+                .filter(call -> call.kind() == Kind.LOCATE && call.succeeded() && call.endMicros() < read.startMicros())
+                .reduce((_, later) -> later)
+                .filter(last -> history.stream().noneMatch(call -> mayChangeBlocks(call, last, read)));
+        return listing.isPresent()
+                && listing.get().reply().blocks().stream()
+                        .allMatch(block ->
+                                timeline.streamReplicas(block).anyMatch(replica -> isUnaffected(replica, read)));
+    }
+
+    private static boolean mayChangeBlocks(Operation call, Operation listing, Operation read) {
+        Role role = call.kind().getRole();
+        return (role == Role.FILE_CHANGE || role == Role.FILE_STREAM)
+                && !BLOCK_KEEPING_KINDS.contains(call.kind())
+                && call.startMicros() <= read.endMicros()
+                && call.effectDeadlineMicros() >= listing.startMicros();
+    }
+
+    private boolean isUnaffected(ReplicaTimeline.Replica replica, Operation read) {
+        return replica.fromMicros() + REPORT_MICROS < read.startMicros()
+                && read.endMicros() + REPORT_MICROS < replica.untilMicros()
+                && faults.stream()
+                        .filter(fault -> fault.nodes().contains(replica.node()))
+                        .noneMatch(fault -> fault.kind() == Fault.Kind.CORRUPTION
+                                || fault.overlapsWithRecovery(read.startMicros(), read.endMicros()));
     }
 
     /** These are in the README's known issues, or in docs/internals/slow-nodes.md. */

@@ -67,13 +67,19 @@ final class WaitingChecker {
 
     void checkCalls() {
         callsByStart.values().stream().flatMap(List::stream).forEach(call -> {
-            if (call.clientType() == ClientType.WAITING
-                    && faults.stream().noneMatch(fault -> delaysRouter(fault, call))) {
+            if (call.clientType() != ClientType.WAITING) {
+                return;
+            }
+            boolean isChange = call.kind().getRole() == Role.NAMESPACE_CHANGE;
+            if (faults.stream().noneMatch(fault -> delaysRouter(fault, call))) {
                 checkWait(call);
-                if (call.kind().getRole() == Role.NAMESPACE_CHANGE) {
+                if (isChange) {
                     checkRefusal(call);
-                    checkReadsOfConnection(call);
                 }
+            }
+            // No fault is an excuse here, because the proof has passed the same router.
+            if (isChange) {
+                checkReadsOfConnection(call);
             }
         });
     }
@@ -125,8 +131,8 @@ final class WaitingChecker {
      * an edit that it saw (I1), while reads of other paths pass. A renewal waits for every edit, so a later one proves that no commit was due.
      */
     private void checkReadsOfConnection(Operation change) {
-        streamReads(change.startMicros() + CLOCK_SKEW_MICROS, change.endMicros())
-                .filter(read -> read.client().equals(change.client()))
+        streamReads(change.startMicros(), change.endMicros())
+.filter(read -> read.client().equals(change.client()))
                 .forEach(read -> {
                     if (read.endMicros() + CLOCK_SKEW_MICROS < change.endMicros()) {
                         findings.incrementCount("answered while a change of its connection waited: " + read.kind());

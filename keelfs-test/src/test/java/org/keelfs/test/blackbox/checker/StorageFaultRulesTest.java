@@ -1,5 +1,6 @@
 package org.keelfs.test.blackbox.checker;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.CALLS_FAIL_ONLY_IN_FAULTS;
 
@@ -46,6 +47,23 @@ class StorageFaultRulesTest {
             run.addCall(1, put, Reply.OK);
             run.addCall(client, 11, 12, FILE.createRequest(kind, WholeFile.STAGING_NAME, 0, FILE.length()), FAILURE);
         }
+
+        assertThat(run.findViolatedPromises().contains(CALLS_FAIL_ONLY_IN_FAULTS))
+                .isNotEqualTo(mayFail);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, storage-0 storage-1, false", "3, storage-0 storage-1 storage-2, true", "2, storage-0, false", "1, storage-1, false", "1, storage-0, true"})
+    void permitsAJavaReadOfAClosedFileToFailOnlyIfFaultsAffectEveryReplicaOfABlock(
+            int replication, String nodes, boolean mayFail) {
+        run.addCall(1, Request.forFile(Kind.CREATE, PATH, replication, 0), Reply.OK);
+        for (int nodeIndex = 0; nodeIndex < replication; nodeIndex++) {
+            run.addLogLine(2, nodeIndex, "REPLICA", "block=1 generation=5 length=9 state=finalized");
+        }
+        run.addCall(2, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(3, Request.forFile(Kind.LOCATE, PATH), Reply.ofBlocks(List.of(new Reply.Block(1, 5, 9))));
+        run.addFault(10, 12, Fault.Kind.KILL, nodes.split(" "));
+        run.addCall(11, Request.forFile(Kind.READ, PATH), FAILURE);
 
         assertThat(run.findViolatedPromises().contains(CALLS_FAIL_ONLY_IN_FAULTS))
                 .isNotEqualTo(mayFail);

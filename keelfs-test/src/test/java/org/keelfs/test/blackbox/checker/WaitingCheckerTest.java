@@ -50,6 +50,16 @@ class WaitingCheckerTest {
     }
 
     @Test
+    void detectsBlockedReadThatStartsWithItsChangeAfterAFaultOfTheRouter() {
+        Request read = new Request(Kind.RENEW_LEASE, "/n", "", "", 0, 0);
+        run.addFault(5, 9, Fault.Kind.KILL, "router-0");
+        run.addCall("waiting-host:1-1", 10, 15, CHANGE, REFUSAL);
+        run.addCall("waiting-host:1-1", 10, 15, read, Reply.OK);
+        run.addCall("pinned-host:1-2", 12, 13, read, Reply.OK);
+        assertThat(run.findViolatedPromises()).containsExactly(WAITS_ARE_BOUNDED);
+    }
+
+    @Test
     void acceptsSlowReadWhileServerEvaluatesChanges() {
         Request read = new Request(Kind.RENEW_LEASE, "/n", "", "", 0, 0);
         run.addCall("waiting-host:1-1", 10, 20, CHANGE, Reply.OK);
