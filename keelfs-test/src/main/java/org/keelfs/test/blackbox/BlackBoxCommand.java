@@ -81,10 +81,14 @@ public final class BlackBoxCommand {
                             description = "A round has about 25 faults and takes about 90 s.")
                     int roundCount,
             @Option(names = "--s3", description = "Adds an S3 gateway and its clients.") boolean hasS3Clients,
-@Option(names = "--refusal-times", description = "Adds safe modes without other faults, in which a refusal may take 1 s. It needs idle processors.") boolean checksRefusalTimes)
+            @Option(
+                            names = "--refusal-times",
+                            description =
+                                    "Adds safe modes without other faults, in which a refusal may take 1 s. It needs idle processors.")
+                    boolean checksRefusalTimes)
             throws IOException, InterruptedException {
-        return printFindings(
-                LocalRun.runAndCheck(new RunDirectory(directory), roundCount, load.toParameters(), hasS3Clients, checksRefusalTimes));
+        return printFindings(LocalRun.runAndCheck(
+                new RunDirectory(directory), roundCount, load.toParameters(), hasS3Clients, checksRefusalTimes));
     }
 
     @Command(name = "record", description = "Records load on a running cluster, while something else injects faults.")

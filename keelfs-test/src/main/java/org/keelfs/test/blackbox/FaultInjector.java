@@ -62,7 +62,12 @@ final class FaultInjector {
     private final boolean checksRefusalTimes;
     private final List<Future<Fault>> pendingOutages = new ArrayList<>();
 
-    FaultInjector(LocalCluster cluster, JsonLines<Fault> faultLog, long seed, boolean mayDestroyReplicas, boolean checksRefusalTimes) {
+    FaultInjector(
+            LocalCluster cluster,
+            JsonLines<Fault> faultLog,
+            long seed,
+            boolean mayDestroyReplicas,
+            boolean checksRefusalTimes) {
         this.checksRefusalTimes = checksRefusalTimes;
         this.mayDestroyReplicas = mayDestroyReplicas;
         this.cluster = cluster;

@@ -29,8 +29,9 @@ final class LocalRun {
             "storage.log-replica-changes",
             "true",
             // A read that is blocked behind a held change shows only if the hold is well above the time for delivery.
-"safemode.grace-period", "4s",
-"membership.silence-timeout",
+            "safemode.grace-period",
+            "4s",
+            "membership.silence-timeout",
             "3s",
             "membership.absence-timeout",
             PARAMETERS.absenceTimeout().toSeconds() + "s",
@@ -40,7 +41,12 @@ final class LocalRun {
     private LocalRun() {}
 
     /** Runs {@code roundCount} rounds of {@link FaultInjector} on a new cluster, and checks the record. */
-    static Findings runAndCheck(RunDirectory directory, int roundCount, LoadParameters load, boolean hasS3Clients, boolean checksRefusalTimes)
+    static Findings runAndCheck(
+            RunDirectory directory,
+            int roundCount,
+            LoadParameters load,
+            boolean hasS3Clients,
+            boolean checksRefusalTimes)
             throws IOException, InterruptedException {
         Files.createDirectories(directory.path());
         try (JsonLines<Fault> faultLog = new JsonLines<>(directory.getFaultFile());
@@ -57,8 +63,8 @@ final class LocalRun {
                     ClientSettings.readSiteFiles(cluster.getDirectory().resolve("client-conf")),
                     directory.getDriverDirectory());
             workload.startDuplicatingClients(load.maxThinkTime());
-            FaultInjector injector =
-                    new FaultInjector(cluster, faultLog, load.seed(), Collections.min(load.replications()) >= 3, checksRefusalTimes);
+            FaultInjector injector = new FaultInjector(
+                    cluster, faultLog, load.seed(), Collections.min(load.replications()) >= 3, checksRefusalTimes);
             for (int round = 0; round < roundCount; round++) {
                 injector.runRound(PARAMETERS);
             }

@@ -423,6 +423,7 @@ final class FaultInjector {
     }
 
     private void jumpClock(SimulatedNode node) {
+        cluster.nodesWithWrongClocks.add(node);
         node.jumpWallClock(Duration.ofSeconds(random.nextLong(-100_000, 100_000)));
     }
 

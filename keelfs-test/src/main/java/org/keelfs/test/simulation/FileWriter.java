@@ -83,6 +83,25 @@ final class FileWriter {
         });
     }
 
+    /** Writes and flushes exactly {@code length} bytes, in full blocks. */
+    CompletableFuture<Done> writeBytes(long length) {
+        BlockWriter block = openBlock;
+        if (length == 0) {
+            return DONE;
+        }
+        if (block == null) {
+            return addBlock().thenCompose(_ -> writeBytes(length));
+        }
+        long offset = block.getBlock().length();
+        int endOffset = (int) Math.min(BlockFacts.BLOCK_SIZE, offset + length);
+        return block.writePacket(endOffset, /* defersSync= */ false)
+                .thenCompose(_ -> endOffset == BlockFacts.BLOCK_SIZE
+                        ? finalizeBlock()
+                        : session.client()
+                                .call(new Fsync(session.path(), session.fileId(), session.clientName(), endOffset)))
+                .thenCompose(_ -> writeBytes(length - (endOffset - offset)));
+    }
+
     CompletableFuture<Boolean> closeFile() {
         return finalizeBlock()
                 .thenCompose(_ -> session.client()

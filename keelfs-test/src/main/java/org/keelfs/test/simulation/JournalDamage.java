@@ -106,7 +106,7 @@ final class JournalDamage {
         long lastTransactionId = range.end().getTransactionId();
         return lastTransactionId <= status.checkpointTransactionId()
                 && cluster.journalMachines.stream()
-                        .filter(peer -> peer != machine)
+                        .filter(peer -> peer != machine && !cluster.disabledMachines.contains(peer))
                         .map(cluster::findJournalNode)
                         .allMatch(peer -> peer != null && peer.getStatus().firstTransactionId() > lastTransactionId);
     }

@@ -12,6 +12,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.retry.RetryCache;
 import org.keelfs.metadata.s3.proto.CommitObjectRequest;
 import org.keelfs.metadata.s3.proto.DeleteObjectRequest;
 import org.keelfs.metadata.s3.proto.ListObjectsRequest;
@@ -36,6 +37,9 @@ final class ObjectWorkload {
     private final Map<String, String> etagsByKey = new TreeMap<>();
     private int uploadCount;
 
+    /** The retry cache's position at the start of the running operation. */
+    private long startPosition;
+
     /** {@code fileWriter} creates, writes and closes the file at a path. */
     ObjectWorkload(
             SimulatedCluster cluster,
@@ -57,6 +61,7 @@ final class ObjectWorkload {
                 .setDirectory(BUCKET)
                 .setKey(KEYS.get(random.nextInt(KEYS.size())))
                 .build();
+        startPosition = client.getRetryCachePosition();
         CompletableFuture<?> change = random.nextInt(4) == 0
                 ? client.call(new ClientRequest.DeleteObject(
                                 DeleteObjectRequest.newBuilder().setName(name).build()))
@@ -89,10 +94,9 @@ final class ObjectWorkload {
         return fileWriter
                 .apply(client, path)
                 .thenCompose(_ -> client.call(new ClientRequest.GetFileInfo(path, false, false)))
-                // A clock jump can expire the file. The checks of I1 find a create that the log has lost.
-                .thenCompose(status -> status.isPresent()
-                        ? CompletableFuture.completedFuture(status.get().fileId())
-                        : Futures.refuse("the staged file " + path + " has expired"));
+                .thenApply(status -> status.orElseThrow(
+                                () -> new AssertionError("S3: the staged file " + path + " is missing"))
+                        .fileId());
     }
 
     /** Returns the part's file id. */
@@ -136,9 +140,16 @@ final class ObjectWorkload {
                 });
     }
 
-    /** The smallest retry cache can evict an outcome before its retry arrives. */
-    private static boolean isOutcomeUnknown(ClientException refusal) {
-        return String.valueOf(refusal.getMessage()).endsWith("may have taken effect");
+    /** The retry cache can evict an outcome before its retry arrives, but only after as many others as its capacity (I4). */
+    private boolean isOutcomeUnknown(ClientException refusal) {
+        RetryCache cache = reference.state.namespace().getRetryCache();
+        boolean unknown = String.valueOf(refusal.getMessage()).endsWith("may have taken effect");
+        check(
+                !unknown || cache.getPosition() - startPosition >= cache.getCapacity(),
+                "I4: a call failed after only %d further outcomes: %s",
+                cache.getPosition() - startPosition,
+                refusal);
+        return unknown;
     }
 
     /** Takes the state of {@code uncertainKey}, unless that is empty, from the listing. */

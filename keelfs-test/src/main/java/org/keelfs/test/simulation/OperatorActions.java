@@ -52,8 +52,13 @@ final class OperatorActions {
         }
     }
 
-    void changeMembers(MemberRequest request) {
-        submit(AdminOperation.CHANGE_MEMBERS, request);
+    /** Runs {@code onDone} if the server answers that the change is complete. */
+    void changeMembers(MemberRequest request, Runnable onDone) {
+        submit(AdminOperation.CHANGE_MEMBERS, request, progress -> {
+            if (progress.getDone()) {
+                onDone.run();
+            }
+        });
     }
 
     void addBucket(String name, String directory) {

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import javax.tools.ToolProvider;
 import org.apache.commons.io.file.PathUtils;
@@ -44,7 +46,7 @@ final class PlantBugsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean allCaught = true;
-        for (PlantedBug bug : Iterables.concat(PlantedBug.ALL, SnapshotBugs.ALL)) {
+        for (PlantedBug bug : Iterables.concat(PlantedBug.ALL, SnapshotBugs.ALL, CompactionBugs.ALL)) {
             if (bug.description().contains(descriptionPart)) {
                 Optional<String> failure = simulateWithBug(bug);
                 System.out.println(bug.description() + ": " + failure.orElse("MISSED"));
@@ -55,11 +57,11 @@ final class PlantBugsCommand implements Callable<Integer> {
     }
 
     /** Returns {@code failure}, after checking that its seed passes with the correct code. */
-    private static String requireCausedByBug(String failure, boolean takesSnapshots) {
+    private static String requireCausedByBug(String failure, Set<Extension> extensions) {
         long seed = Long.parseLong(failure.substring(SimulationCommand.FAILURE_PREFIX.length(), failure.indexOf(')')));
         SimulationCommand.getRootLogger().setLevel(Level.OFF);
         try {
-            (takesSnapshots ? Scenario.withSnapshots(seed) : new Scenario(seed)).run();
+            new Scenario(seed, true, extensions).run();
         } catch (AssertionError e) {
             throw new IllegalStateException("seed " + seed + " also fails without a planted bug", e);
         }
@@ -84,8 +86,10 @@ final class PlantBugsCommand implements Callable<Integer> {
             command.addAll(
                     List.of("-cp", directory + File.pathSeparator + CLASS_PATH, SimulationCommand.class.getName()));
             command.addAll(List.of("--max-failures=" + failureCount, "--seeds=" + seedCount));
-            boolean takesSnapshots = SnapshotBugs.ALL.contains(bug);
-            command.add("--snapshots=" + takesSnapshots);
+            Set<Extension> extensions = SnapshotBugs.ALL.contains(bug)
+                    ? Set.of(Extension.SNAPSHOTS)
+                    : CompactionBugs.ALL.contains(bug) ? Set.of(Extension.COMPACTIONS) : Set.of();
+            extensions.forEach(extension -> command.add("--" + extension.name().toLowerCase(Locale.ROOT)));
             Process process = new ProcessBuilder(command)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
@@ -94,7 +98,7 @@ final class PlantBugsCommand implements Callable<Integer> {
             return lines.stream()
                     .filter(line -> line.startsWith(SimulationCommand.FAILURE_PREFIX))
                     .findFirst()
-                    .map(line -> requireCausedByBug(line, takesSnapshots))
+                    .map(line -> requireCausedByBug(line, extensions))
                     .map(line -> lines.getLast() + "; " + line);
         } finally {
             PathUtils.deleteDirectory(directory);

@@ -30,6 +30,8 @@ final class ReferenceState {
 
     final MetadataState state;
     final SnapshotChecker snapshots;
+    final ScheduleChecker schedules = new ScheduleChecker();
+    final CompactionChecker compactions;
     private final Map<Long, BlockFacts> factsByBlockId = new LinkedHashMap<>();
     private final Map<Integer, String> writersByInode = new HashMap<>();
     private final Set<CallIdentity> effectiveCalls = new HashSet<>();
@@ -41,6 +43,7 @@ final class ReferenceState {
         state = MetadataState.createEmpty(
                 cluster.configuration, runtime.getClock(), runtime.getEventLoop("reference"), new SmallTableMemory());
         snapshots = new SnapshotChecker(state, this::getFacts);
+        compactions = new CompactionChecker(cluster, state.namespace());
         paths.forEach(path -> viewsByPath.put(path, new ArrayList<>(List.of(new FileView(0, 0, false, List.of())))));
     }
 
@@ -102,7 +105,11 @@ final class ReferenceState {
         endWriter(edit);
         List<BlockVersion> blocksBeforeCut =
                 edit.hasTruncate() ? getBlocks(edit.getTruncate().getInode()) : null;
-        state.apply(record);
+        if (edit.hasCompactObject()) {
+            compactions.checkCompaction(edit.getCompactObject(), () -> state.apply(record));
+        } else {
+            state.apply(record);
+        }
         recordCount++;
         if (blocksBeforeCut != null) {
             checkCut(edit.getTruncate(), blocksBeforeCut);
@@ -125,6 +132,8 @@ final class ReferenceState {
         if (record.hasNamespace()) {
             viewsByPath.forEach(this::updateViews);
             snapshots.observeEdit(edit);
+            schedules.observeRecord(
+                    record, state.namespace().getSnapshots().getCatalog().getLastId());
         }
     }
 

@@ -67,6 +67,9 @@ final class RepairChecker {
 
     private final ListMultimap<Long, RunningCopy> runningCopiesByBlockId = ArrayListMultimap.create();
 
+    /** The process that has received the order of each running copy, which ends with that process. */
+    private final Map<Key, SimulatedCluster.StorageProcess> processesByTarget = new HashMap<>();
+
     private final Map<Integer, Set<SimulatedNode>> nodeSetsByDigest = new HashMap<>();
     private int enumeratedNodeCount = -1;
 
@@ -97,6 +100,8 @@ final class RepairChecker {
             List<SimulatedNode> holders = cluster.storageMachines.stream()
                     .filter(node -> isCounted(state, node, blockId))
                     .toList();
+            runningCopiesByBlockId.get(blockId).removeIf(copy -> hasProcessEnded(new Key(copy.node(), blockId)));
+            processesByTarget.remove(new Key(targetNode, blockId));
             List<RunningCopy> runningCopies = runningCopiesByBlockId.get(blockId).stream()
                     .filter(copy -> copy.epoch().equals(epoch)
                             && !holders.contains(copy.node())
@@ -117,6 +122,10 @@ final class RepairChecker {
     void observeOrder(SimulatedNode server, SimulatedNode node, Order order) {
         long blockId = order.getCopy().getReplica().getBlockId();
         Supply supply = suppliesByDecision.remove(new Decision(server, new Key(node, blockId)));
+        SimulatedCluster.StorageProcess process = cluster.findStorageProcess(node);
+        if (supply != null && process != null) {
+            processesByTarget.put(new Key(node, blockId), process);
+        }
         boolean isBalancerMove = !order.getCopy().getTargetVolumeId().isEmpty();
         if (supply == null || isBalancerMove) {
             return;
@@ -215,6 +224,11 @@ final class RepairChecker {
             }
         }
         return deviations;
+    }
+
+    private boolean hasProcessEnded(Key target) {
+        SimulatedCluster.StorageProcess process = processesByTarget.get(target);
+        return process != null && !process.equals(cluster.findStorageProcess(target.node()));
     }
 
     /** Returns whether a replica would count on any volume of the node. */

@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.version.FeatureVersion;
@@ -43,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class RestoreScenario implements SeededScenario {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreScenario.class);
     private static final int STEP_COUNT = 90;
+    private static final int SPARE_MACHINE_COUNT = 4;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_POLL_COUNT = 720;
 
@@ -58,15 +61,13 @@ public final class RestoreScenario implements SeededScenario {
     private final SequentialClient client;
     private final RestoreWorkload workload;
     private final boolean takesSnapshots;
+    private final @Nullable SequentialMemberChanges memberChanges;
     private final List<Backup> backups = new ArrayList<>();
     private final Map<String, Long> counts = new TreeMap<>();
 
-    public RestoreScenario(long seed) {
-        this(seed, false);
-    }
-
-    public RestoreScenario(long seed, boolean takesSnapshots) {
-        this.takesSnapshots = takesSnapshots;
+    RestoreScenario(long seed, Set<Extension> extensions) {
+        takesSnapshots = extensions.contains(Extension.SNAPSHOTS);
+        boolean changesMembers = extensions.contains(Extension.MEMBERS);
         simulation = new Simulation(seed);
         random = simulation.createRandom();
         Configuration settings = Configuration.of(Map.of())
@@ -78,9 +79,11 @@ public final class RestoreScenario implements SeededScenario {
                         random.nextInt(4) == 0 && !takesSnapshots
                                 ? FeatureVersion.OLDEST_RUNNING
                                 : FeatureVersion.NEWEST);
-        cluster = new SimulatedCluster(simulation, 3, 2, random.nextInt(4, 7), settings);
+        cluster = new SimulatedCluster(
+                simulation, 3, 2, random.nextInt(4, 7), changesMembers ? SPARE_MACHINE_COUNT : 0, settings);
         client = new SequentialClient(cluster);
         workload = new RestoreWorkload(cluster, client);
+        memberChanges = changesMembers ? new SequentialMemberChanges(cluster, client) : null;
         simulation.getNetwork().setMessageObserver((source, _, message) -> {
             if (message instanceof Order order) {
                 LOG.debug("From {}: {}", source, order);
@@ -115,10 +118,17 @@ public final class RestoreScenario implements SeededScenario {
         if (takesSnapshots && random.nextInt(5) == 0) {
             workload.changeSnapshots();
         }
+        if (memberChanges != null && random.nextInt(6) == 0 && memberChanges.changeMembers()) {
+            countEvent("member change");
+        }
         switch (random.nextInt(30)) {
             case 0, 1, 2, 3 -> {
                 LOG.info("Taking backup {}", backups.size());
-                backups.add(new Backup(SimulatedBackup.createBackup(cluster), workload.getContents()));
+                // A new member has no log before its first checkpoint.
+                SimulatedBackup backup = memberChanges == null
+                        ? SimulatedBackup.createBackup(cluster)
+                        : SimulatedBackup.createBackupFromCheckpoint(cluster);
+                backups.add(new Backup(backup, workload.getContents()));
             }
             case 4 -> restoreBackup();
             case 5, 6 -> stopNode();
@@ -175,6 +185,9 @@ public final class RestoreScenario implements SeededScenario {
         LOG.info("Restoring backup {}", backupIndex);
         countEvent("restore");
         workload.resetContents(backups.get(backupIndex).contents());
+        if (memberChanges != null) {
+            memberChanges.prepareRestore();
+        }
         backups.get(backupIndex).log().restoreJournal(cluster);
         simulation.runFor(Duration.ofSeconds(3));
         if (random.nextBoolean()) {

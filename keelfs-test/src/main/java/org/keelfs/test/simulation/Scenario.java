@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class Scenario implements SeededScenario {
     private static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
     private static final int FAULT_COUNT = 16;
-    private static final int SPARE_MACHINE_COUNT = 3;
+
     private static final int LONG_SEED_FAULT_COUNT = 48;
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration REINSTATEMENT_TIMEOUT = Duration.ofMinutes(1);
@@ -71,7 +71,9 @@ public final class Scenario implements SeededScenario {
     private final Map<String, Long> counts = new TreeMap<>();
     private final Map<SimulatedNode, MetadataState> observedStates = new HashMap<>();
     private List<SimulatedNode> lastMessageTargets = List.of();
-    private @Nullable SnapshotWorkload snapshots;
+    private final Set<Extension> extensions;
+    private final @Nullable SnapshotWorkload snapshots;
+    private @Nullable MemberWorkload memberChanges;
 
     public Scenario(long seed) {
         this(seed, true);
@@ -79,26 +81,16 @@ public final class Scenario implements SeededScenario {
 
     /** {@code syncOnFlush} is the cluster's {@code transfer.sync-on-flush}. */
     public Scenario(long seed, boolean syncOnFlush) {
-        this(seed, syncOnFlush, 0);
+        this(seed, syncOnFlush, Set.of());
     }
 
-    /** Returns a scenario in which journal nodes and servers also join and leave. */
-    public static Scenario withMemberChanges(long seed) {
-        return new Scenario(seed, true, SPARE_MACHINE_COUNT);
-    }
+    Scenario(long seed, boolean syncOnFlush, Set<Extension> extensions) {
+        this.extensions = extensions;
 
-    /** Returns a scenario in which clients also take, read and delete snapshots. */
-    public static Scenario withSnapshots(long seed) {
-        Scenario scenario = new Scenario(seed);
-        scenario.snapshots = scenario.workload.enableSnapshots();
-        return scenario;
-    }
-
-    private Scenario(long seed, boolean syncOnFlush, int spareCount) {
         simulation = new Simulation(seed);
         random = simulation.createRandom();
         profile = Profile.values()[random.nextInt(Profile.values().length)];
-        cluster = SimulatedCluster.createRandom(simulation, syncOnFlush, spareCount);
+        cluster = SimulatedCluster.createRandom(simulation, syncOnFlush, extensions);
         reference = new ReferenceState(cluster, Workload.PATHS);
         log = new CommittedLog(cluster, this::applyRecord);
         disks = new DiskChecker(cluster, reference);
@@ -122,6 +114,7 @@ public final class Scenario implements SeededScenario {
         simulation.addInvariant(disks::checkStep);
         simulation.addInvariant(this::observeNewServerStates);
         simulation.addInvariant(sweepDelays::stallThreads);
+        snapshots = extensions.contains(Extension.SNAPSHOTS) ? workload.enableSnapshots() : null;
     }
 
     @Override
@@ -138,10 +131,14 @@ public final class Scenario implements SeededScenario {
                 "the nodes to register",
                 () -> reference.state.roster().getNodeCount() == cluster.storageMachines.size());
         workload.start();
-        Optional<MemberWorkload> memberChanges = cluster.hasSpareMachines()
-                ? Optional.of(new MemberWorkload(cluster, operator, log::getMembers))
+        Optional<CompactionWorkload> compactions = extensions.contains(Extension.COMPACTIONS)
+                ? Optional.of(workload.startCompactions())
                 : Optional.empty();
-        memberChanges.ifPresent(MemberWorkload::start);
+        if (extensions.contains(Extension.MEMBERS)) {
+            memberChanges = new MemberWorkload(cluster, operator, log::getMembers);
+            memberChanges.drawAbsentMachine();
+            memberChanges.start();
+        }
         int faultCount = random.nextInt(8) == 0 ? LONG_SEED_FAULT_COUNT : FAULT_COUNT;
         for (int faultIndex = 0; faultIndex < faultCount; faultIndex++) {
             List<SimulatedNode> involvedNodes = awaitFaultTime();
@@ -154,10 +151,15 @@ public final class Scenario implements SeededScenario {
             disks.checkStep();
         }
         workload.stop();
-        memberChanges.ifPresent(MemberWorkload::stop);
+        if (memberChanges != null) {
+            memberChanges.stop();
+        }
         simulation.runFor(Duration.ofMillis(1));
         faults.removeFaults();
         checkProgress();
+        counts.put("compactions during faults", (long) reference.compactions.getCompactionCount());
+        compactions.ifPresent(this::checkCompactionProgress);
+        counts.put("scheduled snapshots", (long) reference.schedules.getCreationCount());
         faults.getFaultCounts().forEach((fault, count) -> counts.put("fault " + fault, (long) count));
         counts.put("profile " + profile, 1L);
         counts.put("steps", simulation.getStepCount());
@@ -193,6 +195,10 @@ public final class Scenario implements SeededScenario {
                 () -> log.getMembers().journalNodes().addresses().keySet().stream()
                         .map(cluster.journalMachines::get)
                         .allMatch(journalDamage::hasNodeRecovered));
+        if (snapshots != null) {
+            awaitProgress("each rule to have the snapshots that it keeps", reference.schedules::hasKeptCounts);
+            awaitSuccess("the end of the schedule", () -> SnapshotWorkload.setSchedule(client, List.of()));
+        }
         for (String path : Workload.PATHS) {
             if (reference.getView(path).blocks().stream()
                     .anyMatch(block -> reference.getFacts(block.blockId()).isOutsideFaultModel())) {
@@ -222,8 +228,30 @@ public final class Scenario implements SeededScenario {
                 // The journal nodes refuse a spare server until the log has a membership.
                 () -> compareServerStates()
                         == (log.getMembers().getVersion() > 0
-                                ? cluster.serverMachines.size()
+                                ? cluster.serverMachines.stream()
+                                        .filter(machine -> !cluster.disabledMachines.contains(machine))
+                                        .count()
                                 : log.getMembers().servers().slotCount()));
+    }
+
+    /** A server whose clock has jumped can put a compaction off for as long as the jump. */
+    private void checkCompactionProgress(CompactionWorkload compactions) {
+        if (cluster.hasWrongServerClock()) {
+            return;
+        }
+        ClusterClient client = workload.createClient();
+        int oldCount = reference.compactions.getCompactionCount();
+        awaitSuccess("an upload", () -> compactions.uploadObject(client));
+        awaitSuccess(
+                "a compaction",
+                () -> compactions
+                        .runGatewayOperation(client)
+                        .thenCompose(_ -> reference.compactions.getCompactionCount() > oldCount
+                                ? Futures.DONE
+                                : Futures.refuse("no object was compacted")));
+        awaitProgress(
+                "the replaced blocks to be deleted",
+                () -> disks.findDeviations().isEmpty());
     }
 
     /** Reads every snapshot, and then expects its deletion to free all that it has kept. */
@@ -294,6 +322,9 @@ public final class Scenario implements SeededScenario {
             }
             operator.leaveManualSafeMode();
             operator.recommissionNodes();
+            if (memberChanges != null) {
+                memberChanges.replaceUselessFiles();
+            }
             if (reference.getLiveBlocks().stream().anyMatch(BlockFacts::isOutsideFaultModel)) {
                 operator.leaveSafeMode();
             }

@@ -17,6 +17,7 @@ import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.member.MemberKind;
+import org.keelfs.core.member.Members;
 import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
@@ -26,6 +27,7 @@ import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.namespace.CompactionSettings;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.feed.FeedSettings;
 import org.keelfs.metadata.replication.RepairSettings;
@@ -51,6 +53,7 @@ final class SimulatedCluster {
     static final List<Path> VOLUMES = List.of(DATA_DIRECTORY.resolve("0"), DATA_DIRECTORY.resolve("1"));
     static final int RACK_COUNT = 3;
     static final ClusterSecret SECRET = new ClusterSecret("simulated cluster secret");
+    private static final int SPARE_MACHINE_COUNT = 3;
     private static final List<Integer> SERVER_COUNTS = List.of(1, 2, 2, 2, 2, 2, 3, 3);
 
     /** One run of a storage node's program. */
@@ -69,6 +72,12 @@ final class SimulatedCluster {
     /** The nodes that may halt on an I/O error or refuse a read, because their disk has been full, failing or corrupt. */
     final Set<SimulatedNode> nodesWithDiskErrors = new HashSet<>();
 
+    final Set<SimulatedNode> nodesWithWrongClocks = new HashSet<>();
+
+    /** The machines that {@link #startNode} leaves stopped. */
+    final Set<SimulatedNode> disabledMachines = new HashSet<>();
+
+    /** Has the first member lists. */
     final Configuration configuration;
 
     /** The size of each table of the servers that start from now on. */
@@ -77,6 +86,7 @@ final class SimulatedCluster {
     private final Map<SimulatedNode, JournalNode> journalNodes = new HashMap<>();
     private final Map<SimulatedNode, MetadataServer> servers = new HashMap<>();
     private final Map<SimulatedNode, StorageProcess> storageProcesses = new HashMap<>();
+    private final Map<SimulatedNode, Configuration> updatedConfigurations = new HashMap<>();
     private final Map<SimulatedNode, String> rackOverrides = new HashMap<>();
     private final Map<Map.Entry<SimulatedNode, Path>, String> volumeIds = new HashMap<>();
 
@@ -121,19 +131,17 @@ final class SimulatedCluster {
     }
 
     /** Returns a cluster whose sizes and settings vary with the seed. */
-    static SimulatedCluster createRandom(Simulation simulation, boolean syncOnFlush) {
-        return createRandom(simulation, syncOnFlush, 0);
-    }
-
-    static SimulatedCluster createRandom(Simulation simulation, boolean syncOnFlush, int spareCount) {
+    static SimulatedCluster createRandom(Simulation simulation, boolean syncOnFlush, Set<Extension> extensions) {
+        // A retry cache has as many eviction marks as outcomes, and needs one for each client that makes changes.
+        int minRetryCacheCapacity = extensions.contains(Extension.COMPACTIONS) ? 8 : 4;
         RandomGenerator random = simulation.createRandom();
         return new SimulatedCluster(
                 simulation,
                 random.nextInt(5) == 0 ? 5 : 3,
                 SERVER_COUNTS.get(random.nextInt(SERVER_COUNTS.size())),
                 random.nextInt(4, 7),
-                spareCount,
-                drawSettings(random).with(TransferSettings.SYNC_ON_FLUSH, syncOnFlush));
+                extensions.contains(Extension.MEMBERS) ? SPARE_MACHINE_COUNT : 0,
+                drawSettings(random, minRetryCacheCapacity).with(TransferSettings.SYNC_ON_FLUSH, syncOnFlush));
     }
 
     /** Formats the empty volumes of a stopped storage node, as an operator does after replacing a disk. */
@@ -148,7 +156,7 @@ final class SimulatedCluster {
 
     /** Starts the machine's program, unless it is running. As in production, a failure to start is a halt. */
     void startNode(SimulatedNode machine) {
-        if (machine.isRunning()) {
+        if (machine.isRunning() || disabledMachines.contains(machine)) {
             return;
         }
         NodeRuntime runtime = machine.start();
@@ -162,6 +170,12 @@ final class SimulatedCluster {
                 throw runtime.halt("cannot start: " + e, e);
             }
         });
+    }
+
+    /** Stops the machine until it is removed from {@link #disabledMachines}. */
+    void disableNode(SimulatedNode machine) {
+        disabledMachines.add(machine);
+        machine.crash();
     }
 
     void startStoppedNodes() {
@@ -218,13 +232,46 @@ final class SimulatedCluster {
                 > configuration.get(ClusterSettings.JOURNAL_NODES).size();
     }
 
-    /** Only the spare machines' configuration lists them. */
-    private Configuration getConfiguration(MemberKind kind, int index) {
-        return index < configuration.get(kind.getKey()).size()
+    boolean hasWrongServerClock() {
+        return serverMachines.stream().anyMatch(nodesWithWrongClocks::contains);
+    }
+
+    List<SimulatedNode> getMachines(MemberKind kind) {
+        return kind == MemberKind.SERVER ? serverMachines : journalMachines;
+    }
+
+    /** Returns whether {@code members} has the machine. A storage node is in no list. */
+    boolean isListed(SimulatedNode machine, Members members) {
+        return members.journalNodes().contains(journalMachines.indexOf(machine))
+                || members.servers().contains(serverMachines.indexOf(machine));
+    }
+
+    /** Writes the lists of {@code members} to the machine's configuration file. It takes effect at the next start. */
+    void updateConfiguration(SimulatedNode machine, Members members) {
+        updatedConfigurations.put(
+                machine,
+                configuration
+                        .with(
+                                ClusterSettings.JOURNAL_NODES,
+                                members.journalNodes().formatSetting())
+                        .with(
+                                ClusterSettings.METADATA_SERVERS,
+                                members.servers().formatSetting()));
+    }
+
+    /** Returns the machine's configuration file. At first only the spare machines' files list them. */
+    Configuration getConfiguration(SimulatedNode machine) {
+        Configuration updated = updatedConfigurations.get(machine);
+        if (updated != null) {
+            return updated;
+        }
+        boolean isSpare = (journalMachines.contains(machine) || serverMachines.contains(machine))
+                && !isListed(machine, Members.ofConfiguration(configuration));
+        return isSpare
                 ? configuration
-                : configuration
                         .with(ClusterSettings.JOURNAL_NODES, formatAddresses(journalMachines))
-                        .with(ClusterSettings.METADATA_SERVERS, formatAddresses(serverMachines));
+                        .with(ClusterSettings.METADATA_SERVERS, formatAddresses(serverMachines))
+                : configuration;
     }
 
     private void startProgram(SimulatedNode machine, NodeRuntime runtime) throws IOException {
@@ -232,18 +279,11 @@ final class SimulatedCluster {
             journalNodes.put(
                     machine,
                     JournalNode.start(
-                            runtime,
-                            getConfiguration(MemberKind.JOURNAL_NODE, journalMachines.indexOf(machine)),
-                            journalMachines.indexOf(machine),
-                            DATA_DIRECTORY));
+                            runtime, getConfiguration(machine), journalMachines.indexOf(machine), DATA_DIRECTORY));
         } else if (serverMachines.contains(machine)) {
             BlockTokens tokens = new BlockTokens(SECRET, runtime.getClock(), configuration);
             ServerContext context = new ServerContext(
-                    runtime,
-                    getConfiguration(MemberKind.SERVER, serverMachines.indexOf(machine)),
-                    serverMachines.indexOf(machine),
-                    DATA_DIRECTORY,
-                    tokens);
+                    runtime, getConfiguration(machine), serverMachines.indexOf(machine), DATA_DIRECTORY, tokens);
             servers.put(
                     machine,
                     MetadataServer.start(
@@ -261,7 +301,7 @@ final class SimulatedCluster {
             }
             NodeIdentity identity = new NodeIdentity(machine.getName(), getRack(machine), machine.getAddress());
             StorageNode node = StorageNode.start(
-                    runtime, configuration, identity, store, () -> 0, runtime.getEventLoop("control"));
+                    runtime, getConfiguration(machine), identity, store, () -> 0, runtime.getEventLoop("control"));
             DataPathStatus dataPath = DataPathStatus.newBuilder()
                     .setHeartbeatIntervalMillis(configuration
                             .get(StorageNodeSettings.HEARTBEAT_INTERVAL)
@@ -274,7 +314,7 @@ final class SimulatedCluster {
     }
 
     /** Shortens every timeout of minutes to seconds, so that faults outlast them. Safety must not notice (I2). */
-    private static Configuration drawSettings(RandomGenerator random) {
+    private static Configuration drawSettings(RandomGenerator random, int minRetryCacheCapacity) {
         int absenceMillis = 1000 << random.nextInt(3);
         return Configuration.of(Map.of())
                 .with(JournalSettings.SEGMENT_SIZE, "2KiB")
@@ -288,8 +328,10 @@ final class SimulatedCluster {
                 .with(MembershipSettings.ABSENCE_TIMEOUT, absenceMillis + "ms")
                 .with(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT, 2 * absenceMillis + "ms")
                 .with(NamespaceSettings.PARTIAL_OPEN_CAPACITY, random.nextInt(4) == 0 ? 3 : 500)
-                .with(NamespaceSettings.RETRY_CACHE_CAPACITY, random.nextInt(5) == 0 ? 4 : 500)
+                .with(NamespaceSettings.RETRY_CACHE_CAPACITY, random.nextInt(5) == 0 ? minRetryCacheCapacity : 500)
                 .with(FeedSettings.BUFFER_SIZE, "4KiB")
+                .with(CompactionSettings.DELAY, "0s")
+                .with(CompactionSettings.READER_TIMEOUT, CompactionChecker.READER_TIMEOUT.toMillis() + "ms")
                 .with(NamespaceSettings.COMPLETE_TIMEOUT, "2s")
                 .with(NamespaceSettings.TRASH_RETENTION, SharingWorkload.TRASH_RETENTION.toMillis() + "ms")
                 .with(NamespaceSettings.LEASE_SOFT_LIMIT, "500ms")

@@ -4,9 +4,11 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,10 +59,11 @@ public final class SimulationCommand implements Callable<Integer> {
     @Option(names = "--members", description = "Also add and remove journal nodes and metadata servers.")
     private boolean changesMembers;
 
-    @Option(
-            names = "--snapshots",
-            description = "Also take, read and delete snapshots. It can be combined with --restores.")
+    @Option(names = "--snapshots", description = "Also take, schedule, read and delete snapshots.")
     private boolean takesSnapshots;
+
+    @Option(names = "--compactions", description = "Also compact S3 objects. It has no effect with --restores.")
+    private boolean compactsObjects;
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SimulationCommand()).execute(arguments));
@@ -82,13 +85,13 @@ public final class SimulationCommand implements Callable<Integer> {
     }
 
     private SeededScenario createScenario(long seed) {
-        if (changesMembers) {
-            return Scenario.withMemberChanges(seed);
-        }
-        if (restoresBackups) {
-            return new RestoreScenario(seed, takesSnapshots);
-        }
-        return takesSnapshots ? Scenario.withSnapshots(seed) : new Scenario(seed, syncOnFlush);
+        Set<Extension> extensions = EnumSet.allOf(Extension.class);
+        extensions.removeIf(extension -> !switch (extension) {
+            case MEMBERS -> changesMembers;
+            case SNAPSHOTS -> takesSnapshots;
+            case COMPACTIONS -> compactsObjects;
+        });
+        return restoresBackups ? new RestoreScenario(seed, extensions) : new Scenario(seed, syncOnFlush, extensions);
     }
 
     private int runSeeds() {

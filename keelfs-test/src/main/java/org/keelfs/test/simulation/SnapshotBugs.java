@@ -51,7 +51,22 @@ final class SnapshotBugs {
                     "A snapshot is read before its record commits",
                     "metadata.namespace.read.ConcurrentQueries",
                     "VarHandle.acquireFence(); return versions.getLastVersion();",
-                    "return 0;"));
+                    "return 0;"),
+            new PlantedBug(
+                    "A schedule keeps one snapshot too few",
+                    "metadata.namespace.schedule.SnapshotScheduler",
+                    "keptCount < rule.getKeptCount(); endIndex--",
+                    "keptCount < rule.getKeptCount() - 1; endIndex--"),
+            new PlantedBug(
+                    "A schedule repeats a period",
+                    "metadata.namespace.schedule.SnapshotScheduler",
+                    "ScheduleRules.isDone(rule, periodStart);",
+                    "false;"),
+            new PlantedBug(
+                    "A schedule deletes the snapshots of another rule",
+                    "metadata.namespace.schedule.SnapshotScheduler",
+                    "&& snapshot.name().startsWith(prefix)",
+                    ""));
 
     private SnapshotBugs() {}
 }

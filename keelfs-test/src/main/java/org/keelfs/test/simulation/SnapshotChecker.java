@@ -3,21 +3,25 @@ package org.keelfs.test.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.keelfs.test.simulation.Violations.check;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.Ownership;
+import org.keelfs.metadata.namespace.StoredObjects;
 import org.keelfs.metadata.namespace.proto.DirectorySnapshotEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
@@ -39,6 +43,7 @@ final class SnapshotChecker {
             int permission,
             List<AclEntry> acl,
             Set<StoredXAttr> attributes,
+
             long modificationTime,
             long length,
             int replication,
@@ -56,7 +61,7 @@ final class SnapshotChecker {
     private final BlockTable blocks;
     private final LongFunction<BlockFacts> factsByBlockId;
     private final Map<Integer, Copy> copiesById = new LinkedHashMap<>();
-    private final Set<String> createdNames = new HashSet<>();
+    private final Multiset<String> createdNames = HashMultiset.create();
 
     SnapshotChecker(MetadataState state, LongFunction<BlockFacts> factsByBlockId) {
         this.namespace = state.namespace();
@@ -73,6 +78,11 @@ final class SnapshotChecker {
     /** Returns whether the log has taken a snapshot of that name, which it may have deleted since. */
     boolean wasCreated(String name) {
         return createdNames.contains(name);
+    }
+
+    /** Returns whether the log has taken several snapshots of that name, as a rule can that is removed and added again. */
+    boolean isNameReused(String name) {
+        return createdNames.count(name) > 1;
     }
 
     /** Returns whether the promises no longer cover some block of {@code copy}. */
@@ -100,7 +110,10 @@ final class SnapshotChecker {
     private void checkSnapshot(Copy copy) {
         Map<String, Node> nodes = new TreeMap<>();
         readSnapshot(copy.root(), "", copy.id(), nodes);
-        check(nodes.equals(copy.nodes()), "snapshot %s is %s, but was %s", copy.name(), nodes, copy.nodes());
+        if (!nodes.equals(copy.nodes())) {
+            throw new AssertionError(
+                    "snapshot " + copy.name() + " differs from its copy: " + Maps.difference(nodes, copy.nodes()));
+        }
         copy.nodes()
                 .forEach((path, node) -> node.blocks().stream()
                         .filter(block -> !factsByBlockId.apply(block.blockId()).isOutsideFaultModel())
@@ -161,7 +174,10 @@ final class SnapshotChecker {
                 namespace.getOwnership(inode),
                 inodes.getPermission(inode),
                 namespace.getAcls().getAcl(inode),
-                Set.copyOf(inodes.getXAttrs(inode)),
+                // No call reads the S3 attribute in a snapshot, so a postponed compaction changes it in place.
+                inodes.getXAttrs(inode).stream()
+                        .filter(attribute -> !StoredObjects.isHiddenAttribute(attribute))
+                        .collect(Collectors.toSet()),
                 inodes.getModificationTime(inode),
                 inodes.getLength(inode),
                 inodes.isDirectory(inode) ? 0 : inodes.getReplication(inode),

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.Done;
@@ -16,23 +17,29 @@ import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.namespace.snapshot.SnapshotTrees;
+import org.keelfs.metadata.schedule.proto.SnapshotSchedule.Rule;
 import org.keelfs.test.simulation.SnapshotChecker.Block;
 import org.keelfs.test.simulation.SnapshotChecker.Copy;
 
-/** Takes, reads and deletes snapshots of the root directory. No name is used twice, so each read has exactly one right answer. */
+/** Takes, schedules, reads and deletes snapshots of the root directory. It uses no name twice, so each read has exactly one right answer. */
 final class SnapshotWorkload {
     private static final int MAX_SNAPSHOT_COUNT = 3;
 
     private final SnapshotChecker checker;
     private final RandomGenerator random;
+    private final boolean usesSchedules;
     private int nameCount;
 
     SnapshotWorkload(SnapshotChecker checker, RandomGenerator random) {
         this.checker = checker;
         this.random = random;
+        usesSchedules = random.nextBoolean();
     }
 
     CompletableFuture<?> runOperation(ClusterClient client) {
+        if (usesSchedules && random.nextInt(6) == 0) {
+            return setSchedule(client, drawRules());
+        }
         List<Copy> copies = checker.getCopies();
         if (copies.isEmpty() || (copies.size() < MAX_SNAPSHOT_COUNT && random.nextBoolean())) {
             return client.call(new ClientRequest.AllowSnapshots("/"))
@@ -40,6 +47,21 @@ final class SnapshotWorkload {
         }
         Copy copy = copies.get(random.nextInt(copies.size()));
         return random.nextInt(3) == 0 ? deleteSnapshot(client, copy) : readSnapshot(client, copy);
+    }
+
+    static CompletableFuture<?> setSchedule(ClusterClient client, List<Rule> rules) {
+        return client.call(new ClientRequest.AllowSnapshots("/"))
+                .thenCompose(_ -> client.call(new ClientRequest.ScheduleSnapshots("/", rules)));
+    }
+
+    private List<Rule> drawRules() {
+        return Stream.of(1, 2)
+                .filter(intervalSeconds -> random.nextInt(4) >= intervalSeconds)
+                .map(intervalSeconds -> Rule.newBuilder()
+                        .setIntervalSeconds(intervalSeconds)
+                        .setKeptCount(random.nextInt(1, 3))
+                        .build())
+                .toList();
     }
 
     /** Also polls the new snapshot's path meanwhile, which must not exist before its record has committed. */
@@ -76,6 +98,9 @@ final class SnapshotWorkload {
         SnapshotChecker.Node expected = copy.nodes().get(path);
         return client.call(new ClientRequest.GetFileInfo(copy.getPath(path), true, true))
                 .thenCompose(result -> {
+                    if (checker.isNameReused(copy.name())) {
+                        return DONE;
+                    }
                     FileStatus status = result.orElse(null);
                     if (status == null) {
                         check(

@@ -132,6 +132,16 @@ final class Workload {
                         .thenCompose(_ -> sharing.runOperation(client)));
     }
 
+    /** Starts two gateways, and a client that changes their objects. Call it after {@link #start}. */
+    CompactionWorkload startCompactions() {
+        CompactionWorkload compactions = new CompactionWorkload(cluster, reference, disks);
+        runningClientCount += 3;
+        runClient(createClient(), compactions::runClientOperation);
+        runClient(createClient(), compactions::runGatewayOperation);
+        runClient(createClient(), compactions::runGatewayOperation);
+        return compactions;
+    }
+
     /** Makes a quarter of the file clients' operations those of snapshots. */
     SnapshotWorkload enableSnapshots() {
         snapshots = new SnapshotWorkload(reference.snapshots, random);

@@ -20,7 +20,7 @@ class BlackBoxIT {
                 1,
                 new LoadParameters(1, Duration.ofMillis(50), List.of((short) 3), false),
                 /* hasS3Clients= */ false,
-/* checksRefusalTimes= */ false);
+                /* checksRefusalTimes= */ false);
 
         assertThat(findings.getViolations().keySet())
                 .as("%s%n%s", directory, findings.formatReport())

@@ -1,6 +1,9 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.simulation.Extension.COMPACTIONS;
+import static org.keelfs.test.simulation.Extension.MEMBERS;
+import static org.keelfs.test.simulation.Extension.SNAPSHOTS;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -9,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -61,7 +65,7 @@ class SimulationTest {
     void restoresEveryFileOfBackupsInRandomOrder() {
         Set<String> eventNames = LongStream.range(0, SEED_COUNT / 3)
                 .parallel()
-                .mapToObj(seed -> new RestoreScenario(seed).run())
+                .mapToObj(seed -> new RestoreScenario(seed, Set.of()).run())
                 .flatMap(result -> result.counts().keySet().stream())
                 .collect(Collectors.toSet());
 
@@ -73,17 +77,20 @@ class SimulationTest {
     void keepsEverySnapshotEqualToItsCopyUnderEveryKindOfFault() {
         Set<String> eventNames = LongStream.range(0, SEED_COUNT / 6)
                 .parallel()
-                .mapToObj(seed -> Scenario.withSnapshots(seed).run())
+                .mapToObj(seed -> new Scenario(seed, true, Set.of(SNAPSHOTS)).run())
                 .flatMap(result -> result.counts().keySet().stream())
                 .collect(Collectors.toSet());
 
-        assertThat(eventNames).contains("edit SNAPSHOT", "edit RECLAIM", "snapshots read at the end");
+        assertThat(eventNames)
+                .contains("edit SNAPSHOT", "edit RECLAIM", "edit SET_SCHEDULE", "snapshots read at the end");
     }
 
     /** Replay a failure with {@code bin/keelfs-simulate --restores --snapshots --replay SEED}. */
     @Test
     void restoresEverySnapshotOfBackups() {
-        LongStream.range(0, SEED_COUNT / 10).parallel().forEach(seed -> new RestoreScenario(seed, true).run());
+        LongStream.range(0, SEED_COUNT / 10)
+                .parallel()
+                .forEach(seed -> new RestoreScenario(seed, Set.of(SNAPSHOTS)).run());
     }
 
     /** Replay a failure with {@code bin/keelfs-simulate --members --replay SEED}. */
@@ -92,15 +99,51 @@ class SimulationTest {
         int seedCount = SEED_COUNT / 10;
         long membershipCount = LongStream.range(0, seedCount)
                 .parallel()
-                .map(seed -> Scenario.withMemberChanges(seed).run().counts().getOrDefault("memberships", 0L))
+                .map(seed ->
+                        new Scenario(seed, true, Set.of(MEMBERS)).run().counts().getOrDefault("memberships", 0L))
                 .sum();
 
         assertThat(membershipCount).isGreaterThan(3L * seedCount);
     }
 
+    /** Replay a failure with {@code bin/keelfs-simulate --compactions --replay SEED}. */
+    @Test
+    void compactsOnlyUnchangedObjectsThatNoStreamReads() {
+        int seedCount = SEED_COUNT / 15;
+        long compactionCount = LongStream.range(0, seedCount)
+                .parallel()
+                .map(seed -> new Scenario(seed, true, Set.of(COMPACTIONS))
+                        .run()
+                        .counts()
+                        .getOrDefault("compactions during faults", 0L))
+                .sum();
+
+        assertThat(compactionCount).isPositive();
+    }
+
+    /** Replay a failure with {@code bin/keelfs-simulate --members --snapshots --compactions --replay SEED}. */
+    @Test
+    void keepsInvariantsAndMakesProgressWithEveryExtension() {
+        LongStream.range(0, SEED_COUNT / 30)
+                .parallel()
+                .forEach(seed -> new Scenario(seed, true, EnumSet.allOf(Extension.class)).run());
+    }
+
+    /** Replay a failure with {@code bin/keelfs-simulate --restores --members --snapshots --replay SEED}. */
+    @Test
+    void restoresBackupsOntoOtherMembers() {
+        Set<String> eventNames = LongStream.range(0, SEED_COUNT / 30)
+                .parallel()
+                .mapToObj(seed -> new RestoreScenario(seed, Set.of(MEMBERS, SNAPSHOTS)).run())
+                .flatMap(result -> result.counts().keySet().stream())
+                .collect(Collectors.toSet());
+
+        assertThat(eventNames).contains("member change", "restore");
+    }
+
     @Test
     void plantedBugsStillMatchTheSource() throws IOException {
-        for (PlantedBug bug : Iterables.concat(PlantedBug.ALL, SnapshotBugs.ALL)) {
+        for (PlantedBug bug : Iterables.concat(PlantedBug.ALL, SnapshotBugs.ALL, CompactionBugs.ALL)) {
             assertThat(bug.editSource(Path.of(".."))).isNotEqualTo(Files.readString(bug.getSourceFile(Path.of(".."))));
         }
     }

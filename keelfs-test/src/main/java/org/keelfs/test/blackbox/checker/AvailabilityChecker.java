@@ -24,7 +24,8 @@ final class AvailabilityChecker {
     private AvailabilityChecker() {}
 
     /** Checks the {@code history} of one file or directory, which is sorted by start time. */
-    static void checkFailures(List<Operation> history, List<Fault> faults, ReplicaTimeline timeline, Findings findings) {
+    static void checkFailures(
+            List<Operation> history, List<Fault> faults, ReplicaTimeline timeline, Findings findings) {
         StorageFaultRules storageRules = new StorageFaultRules(history, faults, timeline);
         long streamOpenMicros = 0;
         boolean isWholeFile = history.getFirst().kind() == Kind.PUT;

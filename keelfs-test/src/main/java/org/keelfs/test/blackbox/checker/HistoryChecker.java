@@ -49,7 +49,6 @@ public final class HistoryChecker {
                 .forEach(safeMode -> new SafeModeChecker(safeMode, faults).checkSafeMode(history, events, findings));
         new WaitingChecker(history, faults, findings).checkCalls();
 
-        
         blocks.forEach(current -> checkMinimumReplicas(current, timeline, findings));
         new OrderChecker(parameters, blocks, timeline, events, faults).checkOrders(reopenedBlocks, findings);
         new StartupChecker(blocks, timeline, events, faults).checkRestarts(history, findings);

@@ -1,7 +1,7 @@
 package org.keelfs.test.blackbox.checker;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.keelfs.test.blackbox.history.ClientType;
 import org.keelfs.test.blackbox.history.Fault;

@@ -132,7 +132,7 @@ final class WaitingChecker {
      */
     private void checkReadsOfConnection(Operation change) {
         streamReads(change.startMicros(), change.endMicros())
-.filter(read -> read.client().equals(change.client()))
+                .filter(read -> read.client().equals(change.client()))
                 .forEach(read -> {
                     if (read.endMicros() + CLOCK_SKEW_MICROS < change.endMicros()) {
                         findings.incrementCount("answered while a change of its connection waited: " + read.kind());

@@ -1,9 +1,9 @@
 package org.keelfs.test.blackbox.checker;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.CALLS_FAIL_ONLY_IN_FAULTS;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +53,13 @@ class StorageFaultRulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, storage-0 storage-1, false", "3, storage-0 storage-1 storage-2, true", "2, storage-0, false", "1, storage-1, false", "1, storage-0, true"})
+    @CsvSource({
+        "3, storage-0 storage-1, false",
+        "3, storage-0 storage-1 storage-2, true",
+        "2, storage-0, false",
+        "1, storage-1, false",
+        "1, storage-0, true"
+    })
     void permitsAJavaReadOfAClosedFileToFailOnlyIfFaultsAffectEveryReplicaOfABlock(
             int replication, String nodes, boolean mayFail) {
         run.addCall(1, Request.forFile(Kind.CREATE, PATH, replication, 0), Reply.OK);
