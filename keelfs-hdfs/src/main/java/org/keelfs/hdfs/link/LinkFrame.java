@@ -20,7 +20,7 @@ public enum LinkFrame {
     OPEN,
     /** From either end: the session has ended. The router may open its id again. */
     CLOSE,
-    /** From either end: one whole frame of Hadoop RPC. */
+    /** From the server: one whole frame of Hadoop RPC. From the router: the next bytes of the session's frames. */
     DATA,
     /** From the server: like {@link #DATA}, and the session sends no further response before an {@link #ACK}. */
     DATA_AWAITING_ACK,
@@ -31,5 +31,7 @@ public enum LinkFrame {
     /** From a secure cluster's local router: a client's SASL message, under an id of its own. The answer is a {@code SaslReply}. */
     SASL,
     /** From the server, to such a router: a new {@code SessionTicket} for the session. */
-    TICKET
+    TICKET,
+    /** From the server: it has read this many further request bytes of the session (4 bytes). */
+    CREDIT
 }

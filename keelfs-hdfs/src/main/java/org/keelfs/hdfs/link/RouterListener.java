@@ -56,7 +56,9 @@ public final class RouterListener implements AutoCloseable {
     private final AtomicInteger localRouterCount = new AtomicInteger();
     private final SecureRandom random = new SecureRandom();
     private final Channel listener;
-    private volatile ServiceState state = ServiceState.getDefaultInstance();
+    private volatile ServiceState state = ServiceState.newBuilder()
+            .setRequestWindowBytes(SessionChannel.REQUEST_WINDOW_BYTES)
+            .build();
     private volatile long position = NO_POSITION;
     private volatile int featureVersion = FeatureVersion.OLDEST_RUNNING;
     private volatile boolean proofRequired;
@@ -117,7 +119,9 @@ public final class RouterListener implements AutoCloseable {
 
     /** Tells every router at once. */
     public void publishState(ServiceState newState) {
-        state = newState;
+        state = newState.toBuilder()
+                .setRequestWindowBytes(SessionChannel.REQUEST_WINDOW_BYTES)
+                .build();
         links.keySet().forEach(RouterLink::sendState);
     }
 

@@ -21,6 +21,8 @@ import java.util.Queue;
  * for as long as the router cannot write it. Each write must be one whole frame of Hadoop RPC.
  */
 final class SessionChannel extends AbstractChannel {
+    /** The request bytes that can wait here, as in a socket's receive buffer. The rest waits in the router (I14). */
+    static final int REQUEST_WINDOW_BYTES = 32 << 10;
     /** The response bytes that a router can hold for one client without the server accounting for them. */
     private static final int WINDOW_BYTES = 32 << 10;
 
@@ -31,6 +33,7 @@ final class SessionChannel extends AbstractChannel {
     private final long sessionId;
     private final InetSocketAddress clientAddress;
     private final Queue<ByteBuf> unreadRequests = new ArrayDeque<>(1);
+    private int uncreditedRequestBytes;
     private long unacknowledgedBytes;
     private boolean awaitingLink;
     private volatile boolean open = true;
@@ -46,7 +49,7 @@ final class SessionChannel extends AbstractChannel {
     void receiveRequest(ByteBuf frame) {
         ByteBuf request = frame.readBytes(frame.readableBytes());
         if (unreadRequests.isEmpty() && config.isAutoRead()) {
-            pipeline().fireChannelRead(request).fireChannelReadComplete();
+            deliverRequest(request);
         } else {
             unreadRequests.add(request);
             link.addUnreadRequest(request);
@@ -113,8 +116,18 @@ final class SessionChannel extends AbstractChannel {
         while (config.isAutoRead() && !unreadRequests.isEmpty()) {
             ByteBuf request = unreadRequests.remove();
             link.removeUnreadRequest(request);
-            pipeline().fireChannelRead(request).fireChannelReadComplete();
+            deliverRequest(request);
         }
+    }
+
+    /** The credit goes first, because a call can close the session, and no frame may follow that. */
+    private void deliverRequest(ByteBuf request) {
+        uncreditedRequestBytes += request.readableBytes();
+        if (uncreditedRequestBytes >= REQUEST_WINDOW_BYTES / 2) {
+            link.beginFrame(LinkFrame.CREDIT, sessionId, Integer.BYTES).writeInt(uncreditedRequestBytes);
+            uncreditedRequestBytes = 0;
+        }
+        pipeline().fireChannelRead(request).fireChannelReadComplete();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.router;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
@@ -179,7 +180,11 @@ final class RouterThread implements CallForwarder.Servers {
 
     @Override
     public void openSession(int serverIndex, Session session) {
-        links.get(serverIndex).getEndpoint().sendMessage(LinkFrame.OPEN, session.id, session.identity);
+        LinkEndpoint link = getLink(serverIndex);
+        link.sendMessage(LinkFrame.OPEN, session.id, session.identity);
+        int windowBytes = Objects.requireNonNull(selector.findState(serverIndex)).getRequestWindowBytes();
+        session.requestWindows.put(
+                serverIndex, new RequestWindow(link, serverIndex, session.id, windowBytes, this::encodeAttempt));
     }
 
     @Override
@@ -189,13 +194,11 @@ final class RouterThread implements CallForwarder.Servers {
 
     @Override
     public void sendCall(int serverIndex, RoutedCall call) {
-        byte[] request =
-                call.attemptNumber == 0 && call.kind != RoutedCall.Kind.CHANGE ? call.request : addAttemptFields(call);
-        links.get(serverIndex)
-                .getEndpoint()
-                .beginFrame(LinkFrame.DATA, call.session.id, Integer.BYTES + request.length)
-                .writeInt(request.length)
-                .writeBytes(request);
+        call.session.requestWindows.get(serverIndex).sendCall(call);
+    }
+
+    private byte[] encodeAttempt(RoutedCall call) {
+        return call.attemptNumber == 0 && call.kind != RoutedCall.Kind.CHANGE ? call.request : addAttemptFields(call);
     }
 
     /** Returns a copy of the request with fields appended to its header, where they override earlier values. */

@@ -182,7 +182,7 @@ final class ServerLink {
                 }
                 case SASL ->
                     thread.getSaslRelay().handleReply(serverIndex, sessionId, SaslReply.parseFrom(payload.nioBuffer()));
-                case DATA, DATA_AWAITING_ACK, CLOSE, TICKET -> handleSessionFrame(type, sessionId, payload);
+                case DATA, DATA_AWAITING_ACK, CLOSE, TICKET, CREDIT -> handleSessionFrame(type, sessionId, payload);
                 default -> throw new ProtocolViolationException("unexpected frame " + type + " from a server");
             }
         }
@@ -219,6 +219,10 @@ final class ServerLink {
         private void handleSessionFrame(LinkFrame type, long sessionId, ByteBuf payload) throws IOException {
             Session session = thread.getForwarder().findSession(sessionId);
             if (session == null) {
+                return;
+            }
+            if (type == LinkFrame.CREDIT) {
+                session.requestWindows.get(serverIndex).addCredit(payload.readInt());
                 return;
             }
             if (type == LinkFrame.TICKET) {

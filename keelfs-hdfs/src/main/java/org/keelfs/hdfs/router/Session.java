@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.router;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,6 +56,8 @@ final class Session {
     final Int2ObjectLinkedOpenHashMap<RoutedCall> callsById = new Int2ObjectLinkedOpenHashMap<>(4);
     /** The indexes of the servers on which the session is open. */
     final BitSet openServers = new BitSet();
+    /** By server index. Each is replaced when the session is opened there again. */
+    final Int2ObjectMap<RequestWindow> requestWindows = new Int2ObjectArrayMap<>();
 
     /** The last period without a reachable active server in which the client was sent to its next address. */
     long redirectedCutOffNumber = -1;
