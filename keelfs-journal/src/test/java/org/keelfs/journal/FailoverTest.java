@@ -1,5 +1,6 @@
 package org.keelfs.journal;
 
+import org.keelfs.sim.junit.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -20,7 +21,6 @@ import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
-import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Durations here are virtual: they show which timeouts a path waits for, not how fast a machine is. */
 class FailoverTest {
@@ -375,9 +375,6 @@ class FailoverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A journal node that reaches no peer does not catch up once their logs are trimmed",
-            failure = "node that only servers reach catches up with trimmed logs")
     void nodeThatOnlyServersReachCatchesUpWithTrimmedLogs() {
         cluster.journalMachines.get(2).crash();
         for (int index = 0; index < 2; index++) {
@@ -390,6 +387,37 @@ class FailoverTest {
 
         assertThat(cluster.isCaughtUp(2))
                 .as("node that only servers reach catches up with trimmed logs")
+                .isTrue();
+    }
+
+    @Test
+    void nodeThatOnlyServersReachGetsEveryCheckpoint() {
+        cluster.journalMachines.get(2).crash();
+        restartThirdNodeWithoutPeers();
+
+        for (int index = 0; index < 3; index++) {
+            cluster.writeRecords(50);
+            cluster.simulation.awaitResult(cluster.getServer(1).writeCheckpoint());
+            cluster.runPastTimeouts();
+            assertThat(cluster.getNodeStatus(2).checkpointTransactionId())
+                    .isEqualTo(cluster.getNodeStatus(0).checkpointTransactionId());
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An empty journal node that reaches no peer does not catch up",
+            failure = "empty node that only servers reach catches up")
+    void emptyNodeThatOnlyServersReachCatchesUp() {
+        cluster.writeRecords(50);
+        cluster.runPastTimeouts();
+        cluster.journalMachines.get(2).crash();
+        cluster.journalMachines.get(2).getDisk().erase();
+
+        restartThirdNodeWithoutPeers();
+
+        assertThat(cluster.isCaughtUp(2))
+                .as("empty node that only servers reach catches up")
                 .isTrue();
     }
 

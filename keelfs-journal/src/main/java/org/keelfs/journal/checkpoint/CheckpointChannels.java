@@ -1,5 +1,6 @@
 package org.keelfs.journal.checkpoint;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,13 @@ final class CheckpointChannels {
         return addresses.stream()
                 .map(address -> channelsByAddress.computeIfAbsent(address, this::createChannel))
                 .toList();
+    }
+
+    /** Returns null unless {@code nodeIndex} is a member. */
+    @Nullable
+    CheckpointChannel findChannel(int nodeIndex) {
+        NodeAddress address = members.getMembers().journalNodes().addresses().get(nodeIndex);
+        return address == null ? null : channelsByAddress.computeIfAbsent(address, this::createChannel);
     }
 
     /** See {@link CheckpointChannel#setNamespaceId}. */

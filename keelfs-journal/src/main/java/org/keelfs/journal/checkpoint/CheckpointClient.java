@@ -1,5 +1,7 @@
 package org.keelfs.journal.checkpoint;
 
+import org.keelfs.journal.proto.JournalIdentity;
+import org.keelfs.core.runtime.Throttle;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -139,6 +141,24 @@ public final class CheckpointClient implements AutoCloseable {
         eventLoop.execute(() -> new CheckpointUpload(
                         runtime, eventLoop, channels.getVoters(), stored, commits, restoreEpoch, source, result)
                 .start(channels.getAll(), bytesPerSecond));
+        return result;
+    }
+
+    /** Copies the newest checkpoint of the node {@code sourceIndex} to the node {@code targetIndex}. Run one copy to a node at a time. */
+    public CompletableFuture<Void> relayCheckpoint(int sourceIndex, int targetIndex, JournalIdentity identity) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        eventLoop.execute(() -> {
+            channels.setNamespaceId(identity.getNamespaceId());
+            CheckpointChannel source = channels.findChannel(sourceIndex);
+            CheckpointChannel target = channels.findChannel(targetIndex);
+            if (source == null || target == null) {
+                result.completeExceptionally(
+                        new IOException("journal-" + sourceIndex + " or journal-" + targetIndex + " is no member"));
+            } else {
+                Throttle throttle = new Throttle(runtime.getClock(), bytesPerSecond);
+                new CheckpointRelay(eventLoop, source, target, identity, throttle, result).start();
+            }
+        });
         return result;
     }
 

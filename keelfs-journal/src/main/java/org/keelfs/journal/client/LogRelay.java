@@ -41,7 +41,13 @@ final class LogRelay {
 
     /** The request has round 0, so its reply confirms no round. */
     private void sendBatches(long epoch, ReadReply reply) {
-        if (reply.getBatchesCount() > 0 && link.isReachable()) {
+        if (reply.getResult() == ReadReply.Result.TRIMMED
+                && link.isReachable()
+                && link.getReport().getPeersUnreachable()) {
+            link.send(LogRequest.newBuilder()
+                    .setAppend(Append.newBuilder().setEpoch(epoch).setTrimmedBase(reply.getLogBase()))
+                    .build());
+        } else if (reply.getBatchesCount() > 0 && link.isReachable()) {
             lastRelayed = Positions.getEnd(reply.getBatchesList().getLast());
             link.send(LogRequest.newBuilder()
                     .setAppend(Append.newBuilder()

@@ -1,5 +1,6 @@
 package org.keelfs.journal.client;
 
+import org.keelfs.journal.checkpoint.CheckpointClient;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class RoleMachine {
     private final NodeRegistrar nodeRegistrar;
     private final LogReader reader;
     private final Map<NodeLink, LogRelay> relaysByLink = new LinkedHashMap<>();
+    private final CheckpointRelays checkpointRelays;
     private final Tailer tailer;
     private final CandidacyPolicy candidacy;
     private final HealthExchange health;
@@ -97,6 +99,7 @@ final class RoleMachine {
         rebuilder = new WatermarkRebuilder(links, watermark, markStore, serverIndex, processId);
         nodeRegistrar = new NodeRegistrar(links, () -> featureVersion);
         reader = new LogReader(links);
+        checkpointRelays = new CheckpointRelays(links, () -> new CheckpointClient(runtime, configuration, members));
 
         tailer = new Tailer(reader, listener, members, this::advanceRole, this::handleTailingFailure);
         candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
@@ -201,6 +204,7 @@ final class RoleMachine {
         role = new Inactive();
         watermark.close();
         tailer.close();
+        checkpointRelays.close();
         links.close();
     }
 
@@ -658,6 +662,7 @@ final class RoleMachine {
                             .computeIfAbsent(link, _ -> new LogRelay(link, reader))
                             .onTick(writing.writer);
                 }
+                checkpointRelays.onTick();
             }
             checkHealth();
             publishStatus();

@@ -104,8 +104,7 @@ public final class JournalNode implements AutoCloseable {
                 runtime, eventLoop, replica, reads, members, configuration.get(JournalSettings.ELECTION_TIMEOUT));
         // Only this node's event loop passes memberships to the registry.
         members.addListener(logService::onMembersChanged);
-        catchUp =
-                new PeerCatchUp(runtime, eventLoop, configuration, replica, marks, checkpoints::getNewestTransactionId);
+        catchUp = new PeerCatchUp(runtime, eventLoop, configuration, replica, marks);
         status = createStatus();
         identity = replica.getIdentity();
         namespaceVerifier = new NamespaceVerifier(
@@ -202,6 +201,7 @@ public final class JournalNode implements AutoCloseable {
     }
 
     private void tick() {
+        logService.setPeersUnreachable(catchUp.reachesNoPeer());
         logService.tick();
         namespaceVerifier.tick();
         verifyIdentity();

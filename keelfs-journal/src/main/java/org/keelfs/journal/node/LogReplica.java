@@ -377,8 +377,18 @@ final class LogReplica {
         }
     }
 
+    /** Takes the committed position up to which another node has trimmed its log, and skips to it once a local checkpoint covers it. */
+    void handleTrimmedLog(Position peerBase) {
+        learnCommit(peerBase);
+        if (Positions.isBefore(getCommitted(), peerBase)
+                && !log.contains(peerBase)
+                && newestCheckpointId.getAsLong() >= peerBase.getTransactionId()) {
+            skipTo(peerBase);
+        }
+    }
+
     /** Continues the log after the committed {@code base}, which it does not contain and a local checkpoint covers. */
-    void skipTo(Position base) {
+    private void skipTo(Position base) {
         LOG.info("The other nodes have trimmed their logs; continuing after {}", Positions.format(base));
         if (log.getLast().getTransactionId() >= base.getTransactionId()) {
             // The batch that holds this transaction conflicts with base, so nothing from there on is committed.

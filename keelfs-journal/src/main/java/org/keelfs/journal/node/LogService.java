@@ -48,6 +48,7 @@ final class LogService {
     private final ProcessRegistry processes;
     private final SuccessorDetector successorDetector;
     private WatermarkCollector watermarks;
+    private boolean peersUnreachable;
 
     LogService(
             NodeRuntime runtime,
@@ -94,6 +95,10 @@ final class LogService {
                 .toList()
                 .forEach(this::closeSession);
         reads.serveWaitingReads();
+    }
+
+    void setPeersUnreachable(boolean unreachable) {
+        peersUnreachable = unreachable;
     }
 
     boolean hasWriter() {
@@ -277,6 +282,9 @@ final class LogService {
             watermarks.onWriterEstablished();
         }
         replica.promise(append.getEpoch());
+        if (append.hasTrimmedBase() && !replica.hasUncommittedDamage()) {
+            replica.handleTrimmedLog(append.getTrimmedBase());
+        }
         boolean connected = replica.accept(append.getBatchesList());
         if (append.getAdmit() && !replica.isAdmitted()) {
             replica.admit();
@@ -325,7 +333,7 @@ final class LogService {
     }
 
     private NodeReport.Builder createReport(Session session) {
-        NodeReport.Builder report = replica.createReport();
+        NodeReport.Builder report = replica.createReport().setPeersUnreachable(peersUnreachable);
         writerMonitor.completeReport(report);
         watermarks.completeReport(report);
         processes.completeReport(report, session);

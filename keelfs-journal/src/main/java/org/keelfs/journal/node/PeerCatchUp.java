@@ -1,7 +1,6 @@
 package org.keelfs.journal.node;
 
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -26,7 +25,6 @@ final class PeerCatchUp implements LinkObserver {
     private final NodeRuntime runtime;
     private final LogReplica replica;
     private final SegmentedLog log;
-    private final LongSupplier newestCheckpointId;
     private final NodeLinks links;
     private final LogReader reader;
     private boolean fetching;
@@ -37,12 +35,10 @@ final class PeerCatchUp implements LinkObserver {
             EventLoop eventLoop,
             Configuration configuration,
             LogReplica replica,
-            MarkTable marks,
-            LongSupplier newestCheckpointId) {
+            MarkTable marks) {
         this.runtime = runtime;
         this.replica = replica;
         this.log = replica.getLog();
-        this.newestCheckpointId = newestCheckpointId;
         this.links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, this);
         this.reader = new LogReader(links);
         links.disableIdentityDiscovery();
@@ -54,6 +50,10 @@ final class PeerCatchUp implements LinkObserver {
 
     NodeLinks getLinks() {
         return links;
+    }
+
+    boolean reachesNoPeer() {
+        return links.count(link -> link.getIndex() != replica.getNodeIndex() && link.isVoting()) == 0;
     }
 
     void close() {
@@ -96,7 +96,7 @@ final class PeerCatchUp implements LinkObserver {
             return;
         }
         if (reply.getResult() == ReadReply.Result.TRIMMED) {
-            handleTrimmedLog(reply.getLogBase());
+            replica.handleTrimmedLog(reply.getLogBase());
         } else if (reply.getBatchesCount() > 0) {
             Position end = Positions.getEnd(reply.getBatchesList().getLast());
             boolean followsCommit = reply.getBatches(0).getFirstTransactionId()
@@ -110,15 +110,6 @@ final class PeerCatchUp implements LinkObserver {
                 replica.learnCommit(end);
                 fetchCommitted();
             });
-        }
-    }
-
-    private void handleTrimmedLog(Position peerBase) {
-        replica.learnCommit(peerBase);
-        if (Positions.isBefore(replica.getCommitted(), peerBase)
-                && !log.contains(peerBase)
-                && newestCheckpointId.getAsLong() >= peerBase.getTransactionId()) {
-            replica.skipTo(peerBase);
         }
     }
 
