@@ -1,6 +1,5 @@
 package org.keelfs.journal;
 
-import org.keelfs.sim.junit.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -402,23 +401,6 @@ class FailoverTest {
             assertThat(cluster.getNodeStatus(2).checkpointTransactionId())
                     .isEqualTo(cluster.getNodeStatus(0).checkpointTransactionId());
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An empty journal node that reaches no peer does not catch up",
-            failure = "empty node that only servers reach catches up")
-    void emptyNodeThatOnlyServersReachCatchesUp() {
-        cluster.writeRecords(50);
-        cluster.runPastTimeouts();
-        cluster.journalMachines.get(2).crash();
-        cluster.journalMachines.get(2).getDisk().erase();
-
-        restartThirdNodeWithoutPeers();
-
-        assertThat(cluster.isCaughtUp(2))
-                .as("empty node that only servers reach catches up")
-                .isTrue();
     }
 
     /** Without metadata-2's watermark, only a server that reaches every restarted node can win. */

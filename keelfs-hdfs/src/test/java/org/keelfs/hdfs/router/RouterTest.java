@@ -316,9 +316,6 @@ class RouterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Requests that wait on a router's link are outside rpc.buffer-memory",
-            failure = "Extracted: links")
     void limitsRequestsQueuedOnALinkToTheBufferMemory() throws Exception {
         long bufferBytes = 4 << 20;
         configuration = configuration.with(Map.of(
@@ -329,22 +326,31 @@ class RouterTest {
         Server server = new Server(0, Role.ACTIVE);
         standby = new Server(1, Role.STANDBY);
         Router router = startRouter(configuration, null);
+        List<RawRpcClient> clients = new ArrayList<>();
         for (int clientIndex = 0; clientIndex < 32; clientIndex++) {
             RawRpcClient client = connect(router);
+            clients.add(client);
             for (int callId = 0; callId < 4; callId++) {
                 client.sendBytes(
                         RawRpcClient.encodeCall(callId, PROTOCOL, "hold", StringValue.of("x".repeat(100_000))));
             }
         }
+        await().atMost(Duration.ofMinutes(1)).until(() -> router.getStatus().pendingCallCount() == 32 * 4);
 
-        // No metric has the queued bytes. The first sample above bufferBytes ends the test.
-        for (int sampleIndex = 0; sampleIndex < 600; sampleIndex++) {
-            Thread.sleep(100);
+        // No metric has the queued bytes. Each answer lets the server read on, so the samples cover the whole backlog.
+        for (int callIndex = 0; callIndex < 32 * 4; callIndex++) {
+            RpcCall call = server.calls.take();
             assertThat(server.listener)
                     .extracting("links", InstanceOfAssertFactories.MAP)
                     .allSatisfy((link, _) -> assertThat(link)
                             .extracting("unreadBytes", InstanceOfAssertFactories.LONG)
                             .isLessThanOrEqualTo(bufferBytes));
+            call.respond(() -> StringValue.of("done"));
+        }
+        for (RawRpcClient client : clients) {
+            for (int callId = 0; callId < 4; callId++) {
+                client.readResponse();
+            }
         }
     }
 

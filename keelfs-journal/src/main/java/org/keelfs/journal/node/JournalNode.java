@@ -201,7 +201,7 @@ public final class JournalNode implements AutoCloseable {
     }
 
     private void tick() {
-        logService.setPeersUnreachable(catchUp.reachesNoPeer());
+        logService.recordPeerContact(!catchUp.reachesNoPeer());
         logService.tick();
         namespaceVerifier.tick();
         verifyIdentity();

@@ -48,7 +48,7 @@ final class LogService {
     private final ProcessRegistry processes;
     private final SuccessorDetector successorDetector;
     private WatermarkCollector watermarks;
-    private boolean peersUnreachable;
+    private long peerlessTickCount;
 
     LogService(
             NodeRuntime runtime,
@@ -97,8 +97,13 @@ final class LogService {
         reads.serveWaitingReads();
     }
 
-    void setPeersUnreachable(boolean unreachable) {
-        peersUnreachable = unreachable;
+    /** Called at every tick, with whether the node reaches another that votes. */
+    void recordPeerContact(boolean reachesPeer) {
+        peerlessTickCount = reachesPeer ? 0 : peerlessTickCount + 1;
+    }
+
+    private boolean arePeersUnreachable() {
+        return peerlessTickCount > 2 * Ticks.PER_LINK_TIMEOUT;
     }
 
     boolean hasWriter() {
@@ -207,6 +212,14 @@ final class LogService {
                     processes.recordNodeProcess(nodeIndex, heartbeat.getNodeProcessIds(nodeIndex));
                 }
             }
+        }
+        // A server claims an epoch only while a majority answers it, which stands in for the peers. There is no record to compare.
+        if (arePeersUnreachable()
+                && !isExcluded(session)
+                && heartbeat.getClaimedEpoch() > 0
+                && !replica.isVoting()
+                && replica.getLog().getLast().equals(Positions.ORIGIN)) {
+            replica.adoptNamespaceId(heartbeat.getCommittedNamespaceId());
         }
         if (isExcluded(session) || heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
             releaseWriter(session);
@@ -333,7 +346,7 @@ final class LogService {
     }
 
     private NodeReport.Builder createReport(Session session) {
-        NodeReport.Builder report = replica.createReport().setPeersUnreachable(peersUnreachable);
+        NodeReport.Builder report = replica.createReport().setPeersUnreachable(arePeersUnreachable());
         writerMonitor.completeReport(report);
         watermarks.completeReport(report);
         processes.completeReport(report, session);

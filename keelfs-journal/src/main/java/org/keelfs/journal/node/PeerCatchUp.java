@@ -1,5 +1,6 @@
 package org.keelfs.journal.node;
 
+import org.keelfs.journal.proto.NodeReport;
 import java.util.List;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
@@ -53,7 +54,7 @@ final class PeerCatchUp implements LinkObserver {
     }
 
     boolean reachesNoPeer() {
-        return links.count(link -> link.getIndex() != replica.getNodeIndex() && link.isVoting()) == 0;
+        return links.count(link -> link.getIndex() != replica.getNodeIndex() && link.findUnfilteredReport().filter(NodeReport::getVoting).isPresent()) == 0;
     }
 
     void close() {

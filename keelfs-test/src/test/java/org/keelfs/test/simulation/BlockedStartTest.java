@@ -160,6 +160,21 @@ class BlockedStartTest {
     }
 
     @Test
+    void emptyJournalNodeThatOnlyServersReachCatchesUp() {
+        writeCheckpointsAndTrimLog();
+        List<SimulatedNode> machines = cluster.nodes.journalMachines;
+        machines.get(2).crash();
+        machines.get(2).getDisk().erase();
+        cluster.simulation.getNetwork().partition(machines.subList(0, 2), machines.subList(2, 3));
+        cluster.nodes.startNode(machines.get(2));
+        cluster.runSeconds(30);
+
+        assertThat(cluster.getStatus().getJournalNodes(2).getState()).isEqualTo("VOTING");
+        machines.getFirst().crash();
+        createDirectory("/committed-with-the-third-node");
+    }
+
+    @Test
     void checkpointOfTheActiveServerUnblocksAStandby() throws IOException {
         writeCheckpointsAndTrimLog();
         SimulatedNode standby = cluster.nodes.serverMachines.getFirst();
