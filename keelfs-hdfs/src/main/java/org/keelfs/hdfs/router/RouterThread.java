@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.router;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.SortedMap;
@@ -182,7 +182,8 @@ final class RouterThread implements CallForwarder.Servers {
     public void openSession(int serverIndex, Session session) {
         LinkEndpoint link = getLink(serverIndex);
         link.sendMessage(LinkFrame.OPEN, session.id, session.identity);
-        int windowBytes = Objects.requireNonNull(selector.findState(serverIndex)).getRequestWindowBytes();
+        int windowBytes =
+                Objects.requireNonNull(selector.findState(serverIndex)).getRequestWindowBytes();
         session.requestWindows.put(
                 serverIndex, new RequestWindow(link, serverIndex, session.id, windowBytes, this::encodeAttempt));
     }

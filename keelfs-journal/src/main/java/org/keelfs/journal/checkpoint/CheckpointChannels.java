@@ -1,11 +1,11 @@
 package org.keelfs.journal.checkpoint;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.member.MemberList;
 import org.keelfs.core.member.MemberRegistry;
 import org.keelfs.core.net.Network;

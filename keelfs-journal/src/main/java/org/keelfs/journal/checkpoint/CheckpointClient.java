@@ -1,7 +1,5 @@
 package org.keelfs.journal.checkpoint;
 
-import org.keelfs.journal.proto.JournalIdentity;
-import org.keelfs.core.runtime.Throttle;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,9 +21,11 @@ import org.keelfs.core.member.proto.Membership;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.runtime.Throttle;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.proto.CheckpointReply;
 import org.keelfs.journal.proto.CheckpointRequest;
+import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.StoredCheckpoint;
 
 /**

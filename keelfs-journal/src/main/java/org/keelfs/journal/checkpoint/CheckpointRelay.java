@@ -21,8 +21,7 @@ record CheckpointRelay(
         CompletableFuture<Void> result) {
     void start() {
         call(source, CheckpointRequest.newBuilder().setListAfter(0), listing -> {
-            if (listing.getCheckpointsCount() == 0
-                    || listing.getNamespaceId() != identity.getNamespaceId()) {
+            if (listing.getCheckpointsCount() == 0 || listing.getNamespaceId() != identity.getNamespaceId()) {
                 result.completeExceptionally(new IOException("the source has no checkpoint of this journal"));
                 return;
             }
@@ -30,7 +29,8 @@ record CheckpointRelay(
             call(
                     target,
                     CheckpointRequest.newBuilder().setBegin(checkpoint),
-                    reply -> copyNextChunk(checkpoint, reply.getMissingKeysList().iterator()));
+                    reply ->
+                            copyNextChunk(checkpoint, reply.getMissingKeysList().iterator()));
         });
     }
 

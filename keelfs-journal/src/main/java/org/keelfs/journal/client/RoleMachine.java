@@ -1,6 +1,5 @@
 package org.keelfs.journal.client;
 
-import org.keelfs.journal.checkpoint.CheckpointClient;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.keelfs.core.member.MemberRegistry;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.journal.checkpoint.CheckpointClient;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;

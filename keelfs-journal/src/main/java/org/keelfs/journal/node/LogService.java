@@ -213,7 +213,8 @@ final class LogService {
                 }
             }
         }
-        // A server claims an epoch only while a majority answers it, which stands in for the peers. There is no record to compare.
+        // A server claims an epoch only while a majority answers it, which stands in for the peers. There is no record
+        // to compare.
         if (arePeersUnreachable()
                 && !isExcluded(session)
                 && heartbeat.getClaimedEpoch() > 0

@@ -1,6 +1,5 @@
 package org.keelfs.journal.node;
 
-import org.keelfs.journal.proto.NodeReport;
 import java.util.List;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
@@ -8,6 +7,7 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.log.DamagedRange;
 import org.keelfs.journal.log.SegmentedLog;
 import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.ReadReply;
 import org.keelfs.journal.protocol.LinkObserver;
@@ -54,7 +54,11 @@ final class PeerCatchUp implements LinkObserver {
     }
 
     boolean reachesNoPeer() {
-        return links.count(link -> link.getIndex() != replica.getNodeIndex() && link.findUnfilteredReport().filter(NodeReport::getVoting).isPresent()) == 0;
+        return links.count(link -> link.getIndex() != replica.getNodeIndex()
+                        && link.findUnfilteredReport()
+                                .filter(NodeReport::getVoting)
+                                .isPresent())
+                == 0;
     }
 
     void close() {

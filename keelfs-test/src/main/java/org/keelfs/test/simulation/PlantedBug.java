@@ -134,8 +134,8 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A checkpoint omits the leases",
                     "metadata.namespace.NamespaceState",
-                    "capturedLeases.stream()",
-                    "capturedLeases.stream().limit(0)"),
+                    "capturedLeases::get",
+                    "() -> capturedLeases.get().limit(0)"),
             new PlantedBug(
                     "A reply ends before an unreported block",
                     "metadata.namespace.location.ReaderLocations",

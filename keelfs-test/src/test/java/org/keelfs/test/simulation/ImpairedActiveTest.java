@@ -23,6 +23,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
+import org.keelfs.sim.junit.ExpectedToFail;
 
 /** The active server hands over when a standby does better, and only then (I15). Durations are virtual. */
 class ImpairedActiveTest {
@@ -169,6 +170,19 @@ class ImpairedActiveTest {
         cluster.runSeconds(60);
 
         assertThat(countElections()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A server that is too slow for the load stays active beside an idle, faster standby",
+            failure = "the standby is active")
+    void handsOverWhenEachOfItsTasksIsSlow() {
+        for (int taskCount = 0; taskCount < 1000 && !isActive(second); taskCount++) {
+            first.occupyEventLoop("apply", Duration.ofMillis(100));
+            simulation.runFor(Duration.ofMillis(105));
+        }
+
+        assertThat(isActive(second)).as("the standby is active").isTrue();
     }
 
     @ParameterizedTest

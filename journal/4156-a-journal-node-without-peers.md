@@ -1,0 +1,12 @@
+# A journal node that reached no peer never caught up
+
+**Found by** an independent tester (a model), as a known issue with a test.
+
+**Cause.** The active relayed the log to such a node, but checkpoints, the position of a trimmed log and the namespace id came only from peers. So the node could neither catch up after a trim, nor trim its own log.
+
+**Fix.** A node reports when it has reached no voting peer for a second. The writer then copies the newest checkpoint to it, and tells it the trimmed position, which goes through the same code as a peer's answer.
+An empty node takes the namespace id of a server that claims an epoch, and so has a majority. Admission is unchanged. An older node never makes that report, so no feature version is needed.
+
+**Cost.** The active server carries that node's checkpoints, at `journal.checkpoint-bandwidth`.
+
+**Test.** `FailoverTest.nodeThatOnlyServersReachCatchesUpWithTrimmedLogs` and `nodeThatOnlyServersReachGetsEveryCheckpoint`, and `BlockedStartTest.emptyJournalNodeThatOnlyServersReachCatchesUp`.
