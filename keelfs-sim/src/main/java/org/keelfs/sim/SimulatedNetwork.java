@@ -13,6 +13,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Protocol;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.version.FeatureVersion;
 
 /**
@@ -59,9 +61,15 @@ public final class SimulatedNetwork {
         maxWireVersions.put(node, version);
     }
 
-    /** Sets what sees each message just before its handler does. */
+    /** Sets what sees each message just before its handler does. It sees a batch of orders as those orders. */
     public void setMessageObserver(MessageObserver observer) {
-        this.observer = observer;
+        this.observer = (source, target, message) -> {
+            if (message instanceof Order batch) {
+                OrderProtocol.listOrders(batch).forEach(order -> observer.onMessage(source, target, order));
+            } else {
+                observer.onMessage(source, target, message);
+            }
+        };
     }
 
     /** Sets what sees each message that is sent on an accepted connection, even if it is closed by then. */

@@ -1,5 +1,6 @@
 package org.keelfs.core.order;
 
+import java.util.List;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.net.Protocol;
 import org.keelfs.core.order.proto.Order;
@@ -23,6 +24,11 @@ public final class OrderProtocol {
                 .setGenerationStamp(generationStamp)
                 .setLength(length)
                 .build();
+    }
+
+    /** Returns the orders for which {@code message} stands. */
+    public static List<Order> listOrders(Order message) {
+        return message.getBatchCount() == 0 ? List.of(message) : message.getBatchList();
     }
 
     public static OrderResult createResult(Outcome outcome, String detail) {

@@ -70,6 +70,9 @@ public final class FeatureVersion {
     /** A storage node answers a probe on its report stream. Only a wire version. */
     public static final int REPORT_PROBES = V5;
 
+    /** One message can stand for several orders, or for several requests or pieces of copies. Only a wire version. */
+    public static final int MESSAGE_BATCHES = V5;
+
     /** The record of a restore removes every delegation token. */
     public static final int RESTORE_ENDS_TOKENS = V5;
 

@@ -6,12 +6,15 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.MessageBatcher;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
@@ -21,6 +24,7 @@ import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.QueryLengthOrder;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.runtime.BatchingExecutor;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -63,12 +67,26 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             .setQueryLength(QueryLengthOrder.getDefaultInstance())
             .build();
 
-    /** {@code sessionId} is that of the node's latest heartbeat before the order was sent. */
+    /**
+     * A system call costs both ends more than a small copy does. So the orders of small copies that follow another within this time
+     * are written together at its end. It is a fifth of the time that a node's window of copies lasts.
+     */
+    private static final long MIN_WRITE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+    private static final long MAX_HELD_COPY_BYTES = 256 << 10;
+
+    /** Client calls wait behind this many results, each of which takes a few microseconds. */
+    private static final int MAX_RESULTS_PER_TASK = 64;
+
+    private record UnsentOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {}
+
+    /** {@code sessionId} is that of the node's latest heartbeat before a restore's order was sent, and otherwise 0. */
     private record OutstandingOrder(Order order, long deadlineNanos, long sessionId, Consumer<OrderResult> callback) {}
 
     private final NodeRuntime runtime;
     private final EventLoop applyLoop;
     private final EventLoop orderLoop;
+    private final Executor resultExecutor;
     private final EditLog editLog;
     private final Roster roster;
     private final Liveness liveness;
@@ -103,23 +121,21 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         this.stampCounter = stampCounter;
         bytesPerSecond = configuration.watch(OrderSettings.REPAIR_BANDWIDTH);
         orderLoop = runtime.getEventLoop("orders");
+        resultExecutor = new BatchingExecutor(applyLoop, MAX_RESULTS_PER_TASK);
         checkTimer = orderLoop.scheduleRepeating(
                 CHECK_INTERVAL, () -> List.copyOf(channelsByNode.values()).forEach(Channel::closeIfOverdue));
     }
 
     @Override
     public void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
-        applyLoop.assertInEventLoop();
-        order.setEpoch(editLog.getEpoch()).setIncarnation(stampCounter.getIncarnation());
-        addRecipient(nodeIndex, order);
-        editLog.runWhenCommitted(() -> dispatchOrder(nodeIndex, order, callback));
+        sendWhenCommitted(List.of(new UnsentOrder(nodeIndex, order, callback)));
     }
 
     @Override
     public void sendQuery(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
         applyLoop.assertInEventLoop();
         addRecipient(nodeIndex, order);
-        dispatchOrder(nodeIndex, order, callback);
+        dispatchOrders(List.of(new UnsentOrder(nodeIndex, order, callback)));
     }
 
     @Override
@@ -129,13 +145,23 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             int sourceNodeIndex,
             ReplicaVersion replica,
             Consumer<OrderResult> callback) {
-        RosterNode source = roster.getNode(sourceNodeIndex);
-        CopyOrder.Builder copy = CopyOrder.newBuilder()
-                .setReplica(replica)
-                .setTargetVolumeId(targetVolumeId)
-                .setSourceName(source.name())
-                .setSourceAddress(source.address().toString());
-        sendOrder(targetNodeIndex, Order.newBuilder().setCopy(copy), callback);
+        sendCopyOrders(List.of(new CopyCommand(targetNodeIndex, targetVolumeId, sourceNodeIndex, replica, callback)));
+    }
+
+    @Override
+    public void sendCopyOrders(List<CopyCommand> commands) {
+        List<UnsentOrder> orders = new ArrayList<>(commands.size());
+        for (CopyCommand command : commands) {
+            RosterNode source = roster.getNode(command.sourceNodeIndex());
+            CopyOrder.Builder copy = CopyOrder.newBuilder()
+                    .setReplica(command.replica())
+                    .setTargetVolumeId(command.targetVolumeId())
+                    .setSourceName(source.name())
+                    .setSourceAddress(source.address().toString());
+            orders.add(new UnsentOrder(
+                    command.targetNodeIndex(), Order.newBuilder().setCopy(copy), command.callback()));
+        }
+        sendWhenCommitted(orders);
     }
 
     public long getCopyOrderCount() {
@@ -162,19 +188,32 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
                 .setNodeName(roster.getNode(nodeIndex).name());
     }
 
-    private void dispatchOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
-        if (!closed) {
+    private void sendWhenCommitted(List<UnsentOrder> orders) {
+        applyLoop.assertInEventLoop();
+        for (UnsentOrder unsent : orders) {
+            unsent.order().setEpoch(editLog.getEpoch()).setIncarnation(stampCounter.getIncarnation());
+            addRecipient(unsent.nodeIndex(), unsent.order());
+        }
+        editLog.runWhenCommitted(() -> dispatchOrders(orders));
+    }
+
+    private void dispatchOrders(List<UnsentOrder> orders) {
+        if (closed) {
+            return;
+        }
+        for (UnsentOrder unsent : orders) {
+            Order.Builder order = unsent.order();
             copyOrderCount += order.hasCopy() ? 1 : 0;
             deleteOrderCount += order.getDelete().getReplicasCount();
             order.setSequenceNumber(++lastSequenceNumber);
-            orderLoop.execute(() -> channelsByNode
-                    .computeIfAbsent(nodeIndex, _ -> new Channel(nodeIndex))
-                    .sendOrder(order.build(), callback));
         }
+        orderLoop.execute(() -> orders.forEach(unsent -> channelsByNode
+                .computeIfAbsent(unsent.nodeIndex(), Channel::new)
+                .sendOrder(unsent.order().build(), unsent.callback())));
     }
 
     private void deliverResult(OutstandingOrder order, OrderResult result) {
-        applyLoop.execute(() -> {
+        resultExecutor.execute(() -> {
             if (!closed) {
                 order.callback().accept(result);
             }
@@ -212,6 +251,11 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         private final Connection<Order> connection;
         private final Long2ObjectMap<OutstandingOrder> ordersBySequenceNumber = new Long2ObjectLinkedOpenHashMap<>();
 
+        private final MessageBatcher<Order> sender;
+
+        /** When the latest small copy was, or will be, ordered. */
+        private long writeNanos = runtime.getClock().nowNanos() - MIN_WRITE_INTERVAL_NANOS;
+
         private boolean connected;
         private int silentCheckCount;
         private long heartbeatSequence;
@@ -220,14 +264,34 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             this.nodeIndex = nodeIndex;
             connection = runtime.getNetwork()
                     .connect(roster.getNode(nodeIndex).address(), OrderProtocol.PROTOCOL, orderLoop, this);
+            sender = new MessageBatcher<>(
+                    orderLoop,
+                    connection,
+                    batch -> Order.newBuilder().addAllBatch(batch).build());
         }
 
         void sendOrder(Order order, Consumer<OrderResult> callback) {
-            long deadlineNanos = runtime.getClock().nowNanos() + computeTimeoutNanos(order);
+            long nowNanos = runtime.getClock().nowNanos();
             ordersBySequenceNumber.put(
                     order.getSequenceNumber(),
-                    new OutstandingOrder(order, deadlineNanos, getSessionId(nodeIndex), callback));
-            connection.send(order);
+                    new OutstandingOrder(
+                            order,
+                            nowNanos + computeTimeoutNanos(order),
+                            isRestoreOrder(order) ? getSessionId(nodeIndex) : 0,
+                            callback));
+            if (!order.hasCopy() || order.getCopy().getReplica().getLength() > MAX_HELD_COPY_BYTES) {
+                sender.sendNow(order);
+                return;
+            }
+            if (nowNanos - writeNanos >= MIN_WRITE_INTERVAL_NANOS) {
+                writeNanos = nowNanos;
+                sender.sendNow(order);
+                return;
+            }
+            if (nowNanos - writeNanos >= 0) {
+                writeNanos += MIN_WRITE_INTERVAL_NANOS;
+            }
+            sender.sendLater(order, Duration.ofNanos(writeNanos - nowNanos));
         }
 
         void closeIfOverdue() {

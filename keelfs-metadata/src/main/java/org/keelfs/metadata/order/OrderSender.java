@@ -1,5 +1,6 @@
 package org.keelfs.metadata.order;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.Order;
@@ -16,6 +17,14 @@ import org.keelfs.core.order.proto.ReplicaVersion;
  * start after a later order to the same node.
  */
 public interface OrderSender {
+    /** The arguments of one {@link #sendCopyOrder}. */
+    record CopyCommand(
+            int targetNodeIndex,
+            String targetVolumeId,
+            int sourceNodeIndex,
+            ReplicaVersion replica,
+            Consumer<OrderResult> callback) {}
+
     void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback);
 
     /** Like {@link #sendOrder}, for an order that changes nothing and has no epoch. It need not wait for a commit. */
@@ -30,6 +39,16 @@ public interface OrderSender {
             int sourceNodeIndex,
             ReplicaVersion replica,
             Consumer<OrderResult> callback);
+
+    /** Like {@link #sendCopyOrder} for each of {@code commands}, at a lower cost. */
+    default void sendCopyOrders(List<CopyCommand> commands) {
+        commands.forEach(command -> sendCopyOrder(
+                command.targetNodeIndex(),
+                command.targetVolumeId(),
+                command.sourceNodeIndex(),
+                command.replica(),
+                command.callback()));
+    }
 
     /** Asks whether the node has {@code replica}, after reading all of it if {@code verifiesChecksums} is set. */
     default void sendConfirmOrder(

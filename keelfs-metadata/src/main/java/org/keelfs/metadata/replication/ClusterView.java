@@ -1,6 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -43,15 +42,21 @@ public record ClusterView(
     }
 
     ReplicaVersion getVersion(long blockId) {
-        return OrderProtocol.createVersion(blockId, blocks.getStamp(blockId), blocks.getLength(blockId)).toBuilder()
+        return ReplicaVersion.newBuilder()
+                .setBlockId(blockId)
+                .setGenerationStamp(blocks.getStamp(blockId))
+                .setLength(blocks.getLength(blockId))
                 .setSealed(blocks.isSealed(blockId))
                 .build();
     }
 
     /** Returns whether the block is still closed with this stamp and length. */
     boolean isCurrent(ReplicaVersion version) {
-        return isClosed(version.getBlockId())
-                && getVersion(version.getBlockId()).equals(version);
+        long blockId = version.getBlockId();
+        return isClosed(blockId)
+                && blocks.getStamp(blockId) == version.getGenerationStamp()
+                && blocks.getLength(blockId) == version.getLength()
+                && blocks.isSealed(blockId) == version.getSealed();
     }
 
     /** Returns whether a replica of {@code version} is current. It stays so through a truncate, which seals a prefix of it. */

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.order.OrderSender.CopyCommand;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.RosterEdit;
@@ -16,21 +18,26 @@ final class CopyJournal {
     private final EditLog editLog;
     private final VolumeAccounting accounting;
     private final CopyTargets.Builder targets = CopyTargets.newBuilder();
-    private final List<Runnable> orderSenders = new ArrayList<>();
+    private final OrderSender orders;
+    private final List<CopyCommand> commands = new ArrayList<>();
 
-    CopyJournal(EditLog editLog, VolumeAccounting accounting) {
+    CopyJournal(EditLog editLog, VolumeAccounting accounting, OrderSender orders) {
+        this.orders = orders;
         this.accounting = accounting;
         this.editLog = editLog;
     }
 
-    /** Defers {@code orderSender} until {@link #flushBatch}, which must follow in the same task. */
-    void addOrder(long blockId, int targetNode, int holderDigest, Runnable orderSender) {
-        targets.addOrderedBuilder().setBlockId(blockId).setNodeIndex(targetNode).setHolderDigest(holderDigest);
-        orderSenders.add(orderSender);
+    /** Defers {@code command} until {@link #flushBatch}, which must follow in the same task. */
+    void addOrder(CopyCommand command, int holderDigest) {
+        targets.addOrdered(CopyTargets.Target.newBuilder()
+                .setBlockId(command.replica().getBlockId())
+                .setNodeIndex(command.targetNodeIndex())
+                .setHolderDigest(holderDigest));
+        commands.add(command);
     }
 
     void addFailure(long blockId, int targetNode) {
-        targets.addFailedBuilder().setBlockId(blockId).setNodeIndex(targetNode);
+        targets.addFailed(CopyTargets.Target.newBuilder().setBlockId(blockId).setNodeIndex(targetNode));
         if (targets.getFailedCount() >= MAX_FAILURES_PER_RECORD) {
             flushBatch();
         }
@@ -42,8 +49,10 @@ final class CopyJournal {
         }
 
         appendEdit(RosterEdit.newBuilder().setCopyTargets(targets));
-        orderSenders.forEach(Runnable::run);
-        orderSenders.clear();
+        if (!commands.isEmpty()) {
+            orders.sendCopyOrders(commands);
+            commands.clear();
+        }
         targets.clear();
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.keelfs.core.BlockId;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.proto.CancelCopyOrder;
 import org.keelfs.core.order.proto.Order;
@@ -20,9 +21,11 @@ import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.DistinctIntList;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.order.OrderSender.CopyCommand;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +41,12 @@ final class CopyScheduler {
     private static final long SOURCE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** For this long, the small copies of one source go to the same few targets, and so reuse their connections. */
-    private static final long PAIRING_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long PAIRING_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final int PAIRED_TARGET_COUNT = 4;
+
+    /** The number of nodes among which a block's paired targets are sought. */
+    private static final int MAX_PAIRING_PROBE_COUNT = 32;
 
     /** The copies in flight reach every node's full window in this many steps, or in steps of 16 windows if that is faster. */
     private static final int SLOW_START_STEP_COUNT = 60;
@@ -65,6 +71,7 @@ final class CopyScheduler {
         /** Empty unless the copy is part of a {@link ReplicaMove}. */
         final String targetVolumeId;
 
+        long startNanos;
         boolean cancelled;
         boolean failed;
 
@@ -94,6 +101,7 @@ final class CopyScheduler {
     private final CopyFailures failures;
     private final CopyWindows outgoing;
     private final CopyWindows incoming;
+    private final DistinctIntList fullTargets = new DistinctIntList();
     private int copyCount;
     private long totalWindowSlots;
 
@@ -112,7 +120,7 @@ final class CopyScheduler {
         this.placement = placement;
         this.orders = orders;
         this.holderTracker = holderTracker;
-        journal = new CopyJournal(editLog, cluster.accounting());
+        journal = new CopyJournal(editLog, cluster.accounting(), orders);
         failures = new CopyFailures(
                 cluster.runtime().getClock(),
                 nodeIndex -> cluster.roster().getNode(nodeIndex).rackIndex());
@@ -257,20 +265,19 @@ final class CopyScheduler {
         long blockId = copy.version.getBlockId();
         int holderDigest =
                 holderTracker.computeDigestForCopy(blockId, getPossibleTargetNodes(blockId), copy.targetNode);
+        copy.startNanos = cluster.nowNanos();
         copiesByBlockId.computeIfAbsent(blockId, _ -> new ArrayList<>(1)).add(copy);
         outgoing.addCopy(copy.sourceNode, copy.version.getLength());
         incoming.addCopy(copy.targetNode, copy.version.getLength());
         copyCount += copy.isMove() ? 0 : 1;
         journal.addOrder(
-                blockId,
-                copy.targetNode,
-                holderDigest,
-                () -> orders.sendCopyOrder(
+                new CopyCommand(
                         copy.targetNode,
                         copy.targetVolumeId,
                         copy.sourceNode,
                         copy.version,
-                        result -> handleResult(copy, result)));
+                        result -> handleResult(copy, result)),
+                holderDigest);
     }
 
     /**
@@ -300,18 +307,22 @@ final class CopyScheduler {
         }
     }
 
-    /** Every source is paired by the same shifts of its index, which spreads the copies evenly over the targets. */
+    /**
+     * Every source is paired by the same shifts of its index, which spreads the copies evenly over the targets. If all its paired
+     * targets are full, the copy waits: a connection for each copy would halve the rate of nodes that are already saturated.
+     */
     private int chooseTarget(int sourceNode, long length, IntList holders, IntPredicate isExcluded) {
         long period = cluster.nowNanos() / PAIRING_PERIOD_NANOS;
-        for (int index = 0; incoming.isSmall(length) && index < PAIRED_TARGET_COUNT; index++) {
-            long shift = HashCommon.murmurHash3(period * PAIRED_TARGET_COUNT + index);
+        fullTargets.clear();
+        for (int index = 0; incoming.isSmall(length) && index < MAX_PAIRING_PROBE_COUNT; index++) {
+            long shift = HashCommon.murmurHash3(period * MAX_PAIRING_PROBE_COUNT + index);
             int nodeIndex = Math.floorMod(sourceNode + shift, cluster.roster().getNodeCount());
-            if (!incoming.isFull(nodeIndex)
+            if (placement.countInSameRack(holders, nodeIndex) == 0
                     && !isExcluded.test(nodeIndex)
                     && !placement.isSuspected(nodeIndex)
-                    && placement.countInSameRack(holders, nodeIndex) == 0
-                    && !placement.isSuspected(nodeIndex)
-                    && placement.isWritable(nodeIndex, length)) {
+                    && placement.isWritable(nodeIndex, length)
+                    && (!incoming.isFull(nodeIndex)
+                            || (fullTargets.add(nodeIndex) && fullTargets.size() == PAIRED_TARGET_COUNT))) {
                 return nodeIndex;
             }
         }
@@ -350,6 +361,10 @@ final class CopyScheduler {
 
     /** Returns the nodes whose replica has a later stamp, which a copy must not replace. */
     private IntList findIrreplaceableNodes(ReplicaVersion version) {
+        int slot = BlockId.getSlot(version.getBlockId());
+        if (cluster.locations().findIrregularSlot(slot, slot + 1) < 0) {
+            return IntList.of();
+        }
         IntList nodeIndexes = new IntArrayList(0);
         for (ClassifiedReplica classified : cluster.locations().getReplicas(version.getBlockId())) {
             boolean isReplacedByPrefix =
@@ -386,14 +401,16 @@ final class CopyScheduler {
             }
         }
         if (outcome == Outcome.OUTCOME_DONE) {
-            outgoing.recordSuccess(copy.sourceNode);
-            incoming.recordSuccess(copy.targetNode);
+            outgoing.recordSuccess(copy.sourceNode, copy.version.getLength(), copy.startNanos);
+            incoming.recordSuccess(copy.targetNode, copy.version.getLength(), copy.startNanos);
             failures.recordSuccess(copy.sourceNode, copy.targetNode);
         }
         if (outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_CANCELLED) {
             finishCopy(copy);
             return;
         }
+        outgoing.recordFailure(copy.sourceNode);
+        incoming.recordFailure(copy.targetNode);
         if (outcome != Outcome.OUTCOME_UNKNOWN
                 && outcome != Outcome.OUTCOME_REFUSED
                 && cluster.isCurrentOrTruncated(copy.version)) {

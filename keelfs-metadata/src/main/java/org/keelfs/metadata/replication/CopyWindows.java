@@ -13,7 +13,7 @@ import org.keelfs.core.runtime.Clock;
 /**
  * Limits the copies in flight on each node, in one direction. A node has {@link #SLOT_COUNT} slots, which stand for a
  * quarter of a second at its bandwidth, and a copy takes slots in proportion to its length. So small copies overlap their
- * round trips and syncs, while a few large ones run at a time.
+ * round trips and syncs, while a few large ones run at a time. A {@link CongestionLimit} bounds their number.
  *
  * <p>A node that has not just finished a copy gets only as many as it would of large blocks. It may have lost power, which
  * its heartbeats show only later.
@@ -29,6 +29,11 @@ final class CopyWindows {
         int usedSlots;
         boolean hasSucceeded;
         long successNanos;
+        final CongestionLimit limit;
+
+        Window(int initialCopyCount) {
+            limit = new CongestionLimit(initialCopyCount);
+        }
     }
 
     private final List<Window> windowsByNode = new ArrayList<>();
@@ -50,7 +55,8 @@ final class CopyWindows {
     /** Returns the node's used slots, or {@link #SLOT_COUNT} if it has to finish a copy before it gets another. */
     int getUsedSlots(int nodeIndex) {
         Window window = getWindow(nodeIndex);
-        return window.copyLengths.size() >= initialCopyCount && !hasRecentSuccess(window)
+        int copyCount = window.copyLengths.size();
+        return copyCount >= window.limit.getCopyCount() || (copyCount >= initialCopyCount && !hasRecentSuccess(window))
                 ? SLOT_COUNT
                 : window.usedSlots;
     }
@@ -59,10 +65,20 @@ final class CopyWindows {
         return totalUsedSlots;
     }
 
-    void recordSuccess(int nodeIndex) {
+    /** Records the success of a copy that is still in the window, and was added at {@code startNanos}. */
+    void recordSuccess(int nodeIndex, long length, long startNanos) {
         Window window = getWindow(nodeIndex);
         window.hasSucceeded = true;
         window.successNanos = clock.nowNanos();
+        // The latency of a large copy is mostly its transfer.
+        if (isSmall(length)) {
+            window.limit.recordSuccess(window.successNanos - startNanos, window.copyLengths.size());
+        }
+    }
+
+    void recordFailure(int nodeIndex) {
+        Window window = getWindow(nodeIndex);
+        window.limit.recordCongestion(window.copyLengths.size());
     }
 
     boolean isFull(int nodeIndex) {
@@ -77,7 +93,11 @@ final class CopyWindows {
     void addCopy(int nodeIndex, long length) {
         followBandwidth();
         Window window = getWindow(nodeIndex);
+        if (window.copyLengths.isEmpty() && !hasRecentSuccess(window)) {
+            window.limit.reset();
+        }
         window.copyLengths.add(length);
+        window.limit.recordStart(window.copyLengths.size());
         addSlots(window, countSlots(length));
     }
 
@@ -89,7 +109,7 @@ final class CopyWindows {
 
     private Window getWindow(int nodeIndex) {
         while (windowsByNode.size() <= nodeIndex) {
-            windowsByNode.add(new Window());
+            windowsByNode.add(new Window(initialCopyCount));
         }
         return windowsByNode.get(nodeIndex);
     }

@@ -21,10 +21,10 @@ final class RepairQueue implements AutoCloseable {
     /** A less urgent block gets its turn after this many more urgent ones in a row were busy. */
     private static final int MAX_BUSY_BLOCK_COUNT = 16;
 
-    private static final Duration SLICE_DELAY = Duration.ofMillis(1);
+    /** The next slice follows without a delay unless more blocks were busy than this ratio allows. */
+    private static final int MIN_HANDLED_PER_BUSY_BLOCK = 4;
 
-    /** Follows a slice that found no node busy. It lets the loop poll its sockets and run the calls that are waiting. */
-    private static final Duration BACKLOG_SLICE_DELAY = Duration.ofNanos(400_000);
+    private static final Duration SLICE_DELAY = Duration.ofMillis(1);
 
     /** Follows a slice in which most blocks found their nodes busy, so that the windows are nearly full. */
     private static final Duration BUSY_SLICE_DELAY = Duration.ofMillis(5);
@@ -210,12 +210,14 @@ final class RepairQueue implements AutoCloseable {
             hasUnvisitedBlocks |= unvisitedCount > 0;
         }
         copies.sendOrders();
+        if (hasUnvisitedBlocks && totalBusyCount * MIN_HANDLED_PER_BUSY_BLOCK <= handledCount) {
+            // The loop first polls its sockets, and runs the calls that are waiting.
+            cluster.applyLoop().execute(this::runSlice);
+            return;
+        }
         sliceScheduled = false;
         if (handledCount > 0 || hasUnvisitedBlocks) {
-            scheduleSlice(
-                    totalBusyCount == 0
-                            ? BACKLOG_SLICE_DELAY
-                            : handledCount >= totalBusyCount ? SLICE_DELAY : BUSY_SLICE_DELAY);
+            scheduleSlice(handledCount >= totalBusyCount ? SLICE_DELAY : BUSY_SLICE_DELAY);
         }
     }
 

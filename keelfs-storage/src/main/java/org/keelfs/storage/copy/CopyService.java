@@ -37,7 +37,7 @@ public final class CopyService {
     private final PieceBuffers buffers = new PieceBuffers();
     private final Listener listener;
     private final Long2ObjectMap<IncomingCopy> incomingByBlockId = new Long2ObjectOpenHashMap<>(0);
-    private final Map<NodeAddress, SourceConnection> connectionsBySource = new HashMap<>();
+    private final Map<String, SourceConnection> connectionsBySource = new HashMap<>();
     private final AtomicInteger incomingCount = new AtomicInteger();
 
     /** Starts serving copies at {@code address}. Any thread may call it. */
@@ -90,22 +90,16 @@ public final class CopyService {
             callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "another copy of the block is running"));
             return;
         }
-        NodeAddress source;
+        SourceConnection source;
         try {
-            source = NodeAddress.parse(order.getSourceAddress());
+            source = connectionsBySource.computeIfAbsent(order.getSourceAddress(), this::connectToSource);
         } catch (IllegalArgumentException e) {
             callback.accept(
                     OrderProtocol.createResult(Outcome.OUTCOME_SOURCE_FAILED, "source_address: " + e.getMessage()));
             return;
         }
         IncomingCopy copy = new IncomingCopy(
-                incomingContext,
-                buffers,
-                connectionsBySource.computeIfAbsent(source, this::connectToSource),
-                version,
-                targetState,
-                order.getTargetVolumeId(),
-                result -> {
+                incomingContext, buffers, source, version, targetState, order.getTargetVolumeId(), result -> {
                     incomingByBlockId.remove(blockId);
                     incomingCount.decrementAndGet();
                     callback.accept(result);
@@ -143,11 +137,11 @@ public final class CopyService {
                 .execute(() -> List.copyOf(incomingByBlockId.values()).forEach(IncomingCopy::cancel));
     }
 
-    private SourceConnection connectToSource(NodeAddress source) {
+    private SourceConnection connectToSource(String sourceAddress) {
         return new SourceConnection(
                 runtime.getNetwork(),
                 incomingContext.loop(),
-                source,
-                closed -> connectionsBySource.remove(source, closed));
+                NodeAddress.parse(sourceAddress),
+                closed -> connectionsBySource.remove(sourceAddress, closed));
     }
 }

@@ -76,10 +76,10 @@ final class OutgoingCopy {
             if (isLast) {
                 closeReader();
             }
-            context.loop().execute(() -> sendPiece(createMessage(piece), isLast));
+            context.completions().execute(() -> sendPiece(createMessage(piece), isLast));
         } catch (IOException e) {
             closeReader();
-            context.loop().execute(() -> sendPiece(CopyPiece.newBuilder().setError(e.toString()), true));
+            context.completions().execute(() -> sendPiece(CopyPiece.newBuilder().setError(e.toString()), true));
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.MessageBatcher;
 import org.keelfs.core.net.Network;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.EventLoop;
@@ -18,6 +19,7 @@ import org.keelfs.storage.copy.proto.CopyRequest;
  */
 final class SourceConnection implements ConnectionHandler<CopyPiece> {
     private final Connection<CopyRequest> connection;
+    private final MessageBatcher<CopyRequest> sender;
     private final IdleTimer silenceTimer;
     private final Consumer<SourceConnection> closeListener;
     private final Long2ObjectMap<IncomingCopy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
@@ -28,6 +30,10 @@ final class SourceConnection implements ConnectionHandler<CopyPiece> {
     SourceConnection(Network network, EventLoop loop, NodeAddress source, Consumer<SourceConnection> closeListener) {
         this.closeListener = closeListener;
         connection = network.connect(source, CopyProtocol.PROTOCOL, loop, this);
+        sender = new MessageBatcher<>(
+                loop,
+                connection,
+                batch -> CopyRequest.newBuilder().addAllBatch(batch).build());
         silenceTimer = new IdleTimer(loop, CopyProtocol.SILENCE_TIMEOUT, this::onClosed);
     }
 
@@ -42,12 +48,16 @@ final class SourceConnection implements ConnectionHandler<CopyPiece> {
     }
 
     void sendRequest(long copyId, CopyRequest.Builder request) {
-        connection.send(request.setCopyId(copyId).build());
+        sender.sendSoon(request.setCopyId(copyId).build());
     }
 
     @Override
-    public void onMessage(CopyPiece piece) {
+    public void onMessage(CopyPiece message) {
         silenceTimer.recordActivity();
+        (message.getBatchCount() == 0 ? List.of(message) : message.getBatchList()).forEach(this::handlePiece);
+    }
+
+    private void handlePiece(CopyPiece piece) {
         IncomingCopy copy = copiesById.get(piece.getCopyId());
         if (copy != null) {
             copy.receivePiece(piece);

@@ -2,8 +2,10 @@ package org.keelfs.storage.copy;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.MessageBatcher;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.runtime.Cancellable;
@@ -15,6 +17,7 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
     private final ThrottledIo context;
     private final PieceBuffers buffers;
     private final Connection<CopyPiece> connection;
+    private final MessageBatcher<CopyPiece> sender;
     private final IdleTimer idleTimer;
     private final Cancellable keepAliveTimer;
     private final Long2ObjectMap<OutgoingCopy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
@@ -23,6 +26,10 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
         this.context = context;
         this.buffers = buffers;
         this.connection = connection;
+        sender = new MessageBatcher<>(
+                context.loop(),
+                connection,
+                batch -> CopyPiece.newBuilder().addAllBatch(batch).build());
         idleTimer = new IdleTimer(context.loop(), CopyProtocol.IDLE_TIMEOUT, this::onClosed);
         keepAliveTimer = context.loop()
                 .scheduleRepeating(
@@ -30,8 +37,12 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
     }
 
     @Override
-    public void onMessage(CopyRequest request) {
+    public void onMessage(CopyRequest message) {
         idleTimer.recordActivity();
+        (message.getBatchCount() == 0 ? List.of(message) : message.getBatchList()).forEach(this::handleRequest);
+    }
+
+    private void handleRequest(CopyRequest request) {
         OutgoingCopy copy = copiesById.get(request.getCopyId());
         if (request.hasOpen()) {
             if (copy != null) {
@@ -63,7 +74,7 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
                         .setSealed(open.getSealed())
                         .build(),
                 (piece, isLast) -> {
-                    connection.send(piece.setCopyId(copyId).build());
+                    sender.sendSoon(piece.setCopyId(copyId).build());
                     if (isLast) {
                         copiesById.remove(copyId);
                     }

@@ -95,7 +95,11 @@ public final class OrderReceiver {
         }
 
         @Override
-        public void onMessage(Order order) {
+        public void onMessage(Order message) {
+            OrderProtocol.listOrders(message).forEach(this::handleOrder);
+        }
+
+        private void handleOrder(Order order) {
             orderLog.logOrder(order, nodeName);
             Optional<String> refusal = admitOrder(order);
             if (refusal.isPresent()) {
