@@ -179,7 +179,8 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     public ReplicaWriter createCopy(long blockId, long generationStamp, ChecksumFormat format) throws IOException {
         Replica existing = inventory.findReplica(blockId);
         Volume volume = existing == null || inventory.getState(existing.volumeIndex()) == VolumeState.FULL
-                ? chooseVolume()
+                ? catalog.getVolume(chooser.chooseVolumeIndex(
+                        candidate -> candidate.getSuspects().blocksCopy(blockId, generationStamp)))
                 : catalog.getVolume(existing);
         return startCopy(volume, blockId, generationStamp, format);
     }
@@ -514,7 +515,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     private Volume chooseVolume() throws ReplicaException {
-        return catalog.getVolume(chooser.chooseVolumeIndex());
+        return catalog.getVolume(chooser.chooseVolumeIndex(_ -> false));
     }
 
     private void requireAbsent(long blockId) throws ReplicaException {

@@ -80,6 +80,15 @@ final class SuspectReplicas {
         return unreadableBlockIds.contains(blockId);
     }
 
+    /** Returns whether an unreadable file may have the name of a copy. Such a file can be neither renamed nor replaced. */
+    synchronized boolean blocksCopy(long blockId, long generationStamp) {
+        Suspect suspect = suspectsByBlockId.get(blockId);
+        return suspect != null
+                && unreadableBlockIds.contains(blockId)
+                && suspect.name().kind() == ReplicaName.Kind.FINALIZED
+                && suspect.name().generationStamp() == generationStamp;
+    }
+
     synchronized boolean isRecentlyMissing(long blockId) {
         Suspect suspect = suspectsByBlockId.get(blockId);
         return suspect != null

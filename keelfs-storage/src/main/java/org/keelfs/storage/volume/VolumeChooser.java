@@ -3,6 +3,7 @@ package org.keelfs.storage.volume;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.VolumeState;
@@ -26,16 +27,19 @@ final class VolumeChooser {
      * Rotates among the volumes with room for a whole replica, and prefers those that are not slow. If none has that room,
      * it chooses the one with the most.
      */
-    synchronized int chooseVolumeIndex() throws ReplicaException {
+    synchronized int chooseVolumeIndex(Predicate<Volume> isExcluded) throws ReplicaException {
         inventory.requireScanned();
         lastChosenIndex = inventory.getVolumes().stream()
-                .filter(status -> status.state() == VolumeState.HEALTHY)
+                .filter(status ->
+                        status.state() == VolumeState.HEALTHY && !isExcluded.test(volumes.get(status.volumeIndex())))
                 .min(Comparator.comparingLong(this::getShortfallBytes)
                         .thenComparing(VolumeStatus::slow)
                         .thenComparingInt(
                                 status -> Math.floorMod(status.volumeIndex() - lastChosenIndex - 1, volumes.size())))
                 .orElseThrow(() -> new ReplicaException(
-                        ReplicaException.Reason.NO_SPACE, "All " + volumes.size() + " volumes are full or unavailable"))
+                        ReplicaException.Reason.NO_SPACE,
+                        "All " + volumes.size()
+                                + " volumes are full, unavailable or have an unreadable file of the block"))
                 .volumeIndex();
         return lastChosenIndex;
     }

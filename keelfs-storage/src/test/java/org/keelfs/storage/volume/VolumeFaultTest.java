@@ -130,6 +130,15 @@ final class VolumeFaultTest {
     }
 
     @Test
+    void copiesToNoVolumeWithAnUnreadableFileOfTheBlock() throws IOException {
+        int damagedIndex = fixture.store.findReplica(1).volumeIndex();
+        fixture.disk.failOperations(fixture.findFiles(1).getFirst());
+        assertThatIOException().isThrownBy(() -> fixture.readBlock(1));
+
+        assertThat(fixture.writeCopy(1, 1, CONTENTS).volumeIndex()).isNotEqualTo(damagedIndex);
+    }
+
+    @Test
     void scansVolumeWithAnOpenReplicaWhoseInodeIsUnreadable() throws IOException {
         try (ReplicaWriter writer = fixture.store.createReplica(3, 1, ChecksumFormat.DEFAULT)) {
             StoreFixture.writeAll(writer, CONTENTS);
