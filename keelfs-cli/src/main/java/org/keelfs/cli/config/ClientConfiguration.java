@@ -52,9 +52,6 @@ public final class ClientConfiguration {
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
 
-    /** Only the {@code client-conf} command asks the name service, which can be slow. */
-    private static final Function<String, List<String>> NO_RESOLVER = _ -> List.of();
-
     private static final String PROVIDER_KEY_PREFIX = "dfs.client.failover.proxy.provider.";
     private static final String RPC_TIMEOUT_KEY = "ipc.client.rpc-timeout.ms";
     private static final String RPC_TIMEOUT_VARIABLE = "keelfs.java.rpc-timeout.ms";
@@ -64,7 +61,7 @@ public final class ClientConfiguration {
     /** Returns the entries of {@code core-site.xml} and {@code hdfs-site.xml} together, with the shared port, which suits every library. */
     public static Map<String, String> createProperties(Configuration configuration) {
         Map<String, String> properties = new TreeMap<>(createCoreProperties(configuration));
-        properties.putAll(createHdfsProperties(configuration, NO_RESOLVER));
+        properties.putAll(createHdfsProperties(configuration, HostAliases::resolveNothing));
         return properties;
     }
 
@@ -84,7 +81,7 @@ public final class ClientConfiguration {
 
     /** Writes {@code core-site.xml} and {@code hdfs-site.xml} into {@code directory}. */
     public static void writeFiles(Configuration configuration, Path directory) throws IOException {
-        writeFiles(configuration, directory, null, List.of(), NO_RESOLVER);
+        writeFiles(configuration, directory, null, List.of(), HostAliases::resolveNothing);
     }
 
     /** Returns what the operator who generates the files should change for faster writes, if anything. */

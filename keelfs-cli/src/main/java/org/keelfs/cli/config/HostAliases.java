@@ -35,6 +35,11 @@ final class HostAliases {
         }
     }
 
+    /** The resolver of every caller but the {@code client-conf} command, because the name service can be slow. */
+    static List<String> resolveNothing(String host) {
+        return List.of();
+    }
+
     private static Stream<String> expandName(String name) {
         if (LOOPBACK_NAMES.contains(name)) {
             return LOOPBACK_NAMES.stream();
