@@ -156,7 +156,8 @@ public final class GatewayProxyProvider implements FailoverProxyProvider<ClientP
             Object mergedResult = MergedWriteCalls.findResult(method.getName(), arguments);
             return mergedResult != null
                     ? mergedResult
-                    : GuardedChanges.runChange(() -> forwardCall(server, method, arguments));
+                    : GuardedChanges.<@Nullable Object, Throwable>runChange(
+                            () -> forwardCall(server, method, arguments));
         }
     }
 

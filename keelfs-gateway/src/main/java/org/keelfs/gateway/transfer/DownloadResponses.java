@@ -14,6 +14,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.namespace.Limits;
 
 /** Answers a GET or HEAD of a file, with the preconditions and ranges of RFC 9110. */
 public final class DownloadResponses {
@@ -77,7 +78,7 @@ public final class DownloadResponses {
             throws IOException {
         response.getHeaders()
                 .put(HttpHeader.ETAG, download.getEntityTag())
-                .putDate(HttpHeader.LAST_MODIFIED, Math.max(0, download.getModificationTime()))
+                .putDate(HttpHeader.LAST_MODIFIED, Limits.clampHttpTime(download.getModificationTime()))
                 .put(HttpHeader.CONTENT_TYPE, "application/octet-stream")
                 .put(HttpHeader.CONTENT_LENGTH, byteCount);
         if (!HttpMethod.HEAD.is(request.getMethod())) {
@@ -88,7 +89,7 @@ public final class DownloadResponses {
     /** Returns false for an absent or malformed {@code date}, which HTTP ignores. */
     private static boolean isModifiedSince(@Nullable String date, Download download) throws IOException {
         long timeMillis = date == null ? -1 : HttpDateTime.parseToEpoch(date);
-        return timeMillis >= 0 && download.fetchModificationTime() / 1000 > timeMillis / 1000;
+        return timeMillis >= 0 && Limits.clampHttpTime(download.fetchModificationTime()) / 1000 > timeMillis / 1000;
     }
 
     private static boolean containsTag(HttpFields headers, HttpHeader header, String tag) {

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace;
 
+import java.time.Instant;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 
@@ -37,6 +38,9 @@ public final class Limits {
     /** The mode bits that are stored: read, write and execute for three classes of user, and the sticky bit. */
     public static final int PERMISSION_MASK = 01777;
 
+    private static final long MAX_HTTP_TIME_MILLIS =
+            Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
+
     private Limits() {}
 
     /** Fails with {@code kind} unless {@code value}, which {@code description} names, is within the limits. */
@@ -63,5 +67,10 @@ public final class Limits {
 
     public static void checkPrincipal(String description, String name) throws ClientException {
         checkRange(ErrorKind.INVALID_ARGUMENT, description, name.length(), 1, MAX_PRINCIPAL_CHARACTERS);
+    }
+
+    /** Returns the nearest time that the dates of HTTP and S3 can state, whose years have four digits. */
+    public static long clampHttpTime(long timeMillis) {
+        return Math.clamp(timeMillis, 0, MAX_HTTP_TIME_MILLIS);
     }
 }

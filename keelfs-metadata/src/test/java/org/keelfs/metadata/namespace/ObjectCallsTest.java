@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -766,6 +769,29 @@ class ObjectCallsTest extends NamespaceFixture {
         return request.toBuilder()
                 .setCondition(ObjectCondition.newBuilder().setIfMatch(tag))
                 .build();
+    }
+
+    @Test
+    void listsDeepKeysWithoutCheckingEveryPrefixOfEveryDirectory() {
+        for (int index = 0; index < 4; index++) {
+            call(new Mkdirs(BUCKET + "/" + index + "/a".repeat(990), 0755, true));
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(call(createListing("", "", "")).getEntriesList()).isNotEmpty();
+
+        // The prefixes would take over 1 GB.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(100 << 20);
+    }
+
+    @Test
+    void listsATimeBeyondTheYear9999AsThatYear() {
+        var _ = writeFile(BUCKET + "/late", 1);
+        call(new SetTimes(BUCKET + "/late", 1_700_000_000_000_000L, -1));
+
+        assertThat(call(createListing("late", "", "")).getEntries(0).getModificationTime())
+                .isEqualTo(Instant.parse("9999-12-31T00:00:00Z").toEpochMilli());
     }
 
     @Test

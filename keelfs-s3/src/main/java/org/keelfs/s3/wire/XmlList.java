@@ -18,6 +18,9 @@ public record XmlList(Map<String, String> fields, List<Map<String, String>> item
     public static XmlList parseList(byte[] document, String itemName, int maxItemCount) throws S3Exception {
         XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        // These limits also count escaped characters. Without a DTD, no entity is larger than its reference.
+        factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
+        factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
         XmlList list = new XmlList(new HashMap<>(), new ArrayList<>());
         try {
             XMLStreamReader reader = factory.createXMLStreamReader(new ByteArrayInputStream(document));

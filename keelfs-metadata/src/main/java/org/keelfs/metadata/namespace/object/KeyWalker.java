@@ -127,7 +127,7 @@ final class KeyWalker {
         }
         // A listing without an inner bucket's keys would pass for a whole one, and a mirror would delete them.
         if (inodes.isDirectory(range.child())) {
-            paths.checkNotInInnerBucket(bucketDirectory, new String(key, UTF_8));
+            paths.checkNotInnerBucket(bucketDirectory, new String(key, 0, key.length - 1, UTF_8));
         }
         if (paths.isObject(range.child())) {
             addEntry(key, range.child());

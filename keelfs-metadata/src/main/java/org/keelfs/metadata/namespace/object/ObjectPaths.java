@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.StagingGuard;
 import org.keelfs.metadata.namespace.access.PathResolver;
@@ -106,17 +107,17 @@ public final class ObjectPaths {
         for (int end = key.indexOf('/');
                 end >= 0 && end <= MAX_BUCKET_DIRECTORY_BYTES;
                 end = key.indexOf('/', end + 1)) {
-            if (isInnerBucket(bucketDirectory, key.substring(0, end))) {
-                throw new ClientException(
-                        ErrorKind.ACCESS_DENIED,
-                        "The prefix " + key.substring(0, end + 1)
-                                + " is the directory of another bucket; use that bucket");
-            }
+            checkNotInnerBucket(bucketDirectory, key.substring(0, end));
         }
     }
 
-    private boolean isInnerBucket(String bucketDirectory, String relativePath) {
-        return state.getS3Registry().isBucketDirectory(joinPath(bucketDirectory, relativePath));
+    /** Like {@link #checkNotInInnerBucket}, for a directory whose ancestors are checked already. */
+    void checkNotInnerBucket(String bucketDirectory, String relativePath) throws ClientException {
+        if (state.getS3Registry().isBucketDirectory(joinPath(bucketDirectory, relativePath))) {
+            throw new ClientException(
+                    ErrorKind.ACCESS_DENIED,
+                    "The prefix " + relativePath + "/ is the directory of another bucket; use that bucket");
+        }
     }
 
     /** Returns the file or the directory that {@code key} stands for, or 0. */
@@ -203,7 +204,7 @@ public final class ObjectPaths {
                 .setName(name)
                 .setFileId(inodes.getFileId(inode))
                 .setLength(inodes.isDirectory(inode) ? 0 : inodes.getLength(inode))
-                .setModificationTime(inodes.getModificationTime(inode))
+                .setModificationTime(Limits.clampHttpTime(inodes.getModificationTime(inode)))
                 .setOpenForWriting(isOpenFile(inode))
                 .setOwner(state.getOwnership(inode).owner())
                 .setAttributes(state.getStoredObjects().getAttributes(inode));
