@@ -97,15 +97,11 @@ public final class Liveness {
      * connections. Called on the apply thread.
      */
     public int countReconnectingNodes(VolumeAccounting accounting) {
-        return (int) streamReconnectingNodes(accounting).count();
-    }
-
-    /** Returns the nodes that {@link #countReconnectingNodes} counts. */
-    public Stream<RosterNode> streamReconnectingNodes(VolumeAccounting accounting) {
-        return roster.getNodes().stream()
+        return (int) roster.getNodes().stream()
                 .filter(node -> node.serviceState() == ServiceState.IN_SERVICE
                         && !isSilent(node.index())
-                        && (!isResponsive(node.index()) || isAboutToReport(node, accounting)));
+                        && (!isResponsive(node.index()) || isAboutToReport(node, accounting)))
+                .count();
     }
 
     /** Records a heartbeat. Called on the heartbeat thread. */

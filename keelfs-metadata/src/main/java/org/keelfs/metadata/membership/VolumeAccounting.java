@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.NodeReportMessage;
@@ -41,6 +42,8 @@ public final class VolumeAccounting {
     private final Map<String, NodeReportMessage> barrierAnswersByNodeName = new HashMap<>();
     private final Map<String, Long> probeNumbersByNodeName = new HashMap<>();
     private final Map<Integer, Long> stateChangeStampsByNodeIndex = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> stateChangeNanosByNodeIndex = new ConcurrentHashMap<>();
+    private final AtomicLong lastStateChangeNanos = new AtomicLong(Long.MIN_VALUE);
     private final Set<Integer> streamingLostVolumes = ConcurrentHashMap.newKeySet();
     private final UncountedVolumes uncountedVolumes = new UncountedVolumes();
     private boolean unaccountedNodesOutdated = true;
@@ -172,9 +175,21 @@ public final class VolumeAccounting {
         return probeNumbersByNodeName.getOrDefault(node.name(), 0L);
     }
 
-    /** Records that a volume's report state has changed while {@code lastStamp} was the last generation stamp. Thread-safe. */
-    public void recordStateChange(int nodeIndex, long lastStamp) {
+    /** Records that a volume's report state has changed at {@code listeningNanos}, while {@code lastStamp} was the last generation stamp. Thread-safe. */
+    public void recordStateChange(int nodeIndex, long lastStamp, long listeningNanos) {
         stateChangeStampsByNodeIndex.put(nodeIndex, lastStamp);
+        stateChangeNanosByNodeIndex.put(nodeIndex, listeningNanos);
+        lastStateChangeNanos.accumulateAndGet(listeningNanos, Math::max);
+    }
+
+    /** Returns whether any volume has changed its report state after {@code listeningNanos}. Thread-safe. */
+    public boolean hasStateChangedAfter(long listeningNanos) {
+        return lastStateChangeNanos.get() > listeningNanos;
+    }
+
+    /** The same for the volumes of one node. */
+    public boolean hasStateChangedAfter(int nodeIndex, long listeningNanos) {
+        return stateChangeNanosByNodeIndex.getOrDefault(nodeIndex, Long.MIN_VALUE) > listeningNanos;
     }
 
     /**

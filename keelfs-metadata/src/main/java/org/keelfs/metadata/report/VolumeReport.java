@@ -266,7 +266,8 @@ final class VolumeReport {
             context.accounting()
                     .recordStateChange(
                             context.roster().getNodeIndexOfVolume(volumeIndex),
-                            context.updater().getLastIssuedStamp());
+                            context.updater().getLastIssuedStamp(),
+                            context.liveness().getListeningNanos());
             context.applyLoop().execute(() -> context.accounting().setReportState(volumeIndex, state));
         }
     }

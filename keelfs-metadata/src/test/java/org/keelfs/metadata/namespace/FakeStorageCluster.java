@@ -152,7 +152,7 @@ final class FakeStorageCluster implements NodeQueries, ReplicaQueries, PipelineP
     }
 
     @Override
-    public boolean isAnotherRackReconnecting(int[] members, int writableNodeCount) {
+    public boolean isAnotherRackReconnecting(int[] members) {
         return false;
     }
 

@@ -23,28 +23,37 @@ class NeedlessCopyTest {
         cluster.getStorageNode(0), cluster.getStorageNode(3), cluster.getStorageNode(6)
     };
 
-    /** All nodes restart, and the first three to report are in two racks. */
     @Test
-    void placesNoBlockInTwoRacksWhileMostNodesReconnect() throws IOException {
-        ScriptedCluster largeCluster = new ScriptedCluster(1, 12, Map.of());
-        restartOnlyNodesOfTwoRacks(largeCluster);
+    void placesNoBlockInTwoRacksWhileAllNodesReconnect() throws IOException {
+        restartAllButTheFirstRack();
 
-        assertThatThrownBy(() -> largeCluster.writeFile("/early", 3)).hasMessageContaining("reconnecting");
+        assertThatThrownBy(() -> cluster.writeFile("/early", 3)).hasMessageContaining("reconnecting");
 
-        largeCluster.nodes.startStoppedNodes();
-        largeCluster.runSeconds(1);
-        largeCluster.writeFile("/file", 3);
-        largeCluster.runSeconds(20);
-        largeCluster.assertOrderCounts(0, 0);
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(1);
+        cluster.writeFile("/file", 3);
+        cluster.runSeconds(20);
+        cluster.assertOrderCounts(0, 0);
     }
 
     @Test
-    void placesABlockInTwoRacksOnceTheOtherNodesAreAbsent() throws IOException {
-        ScriptedCluster largeCluster = new ScriptedCluster(1, 12, Map.of());
-        restartOnlyNodesOfTwoRacks(largeCluster);
-        largeCluster.runSeconds(11);
+    void placesABlockInTwoRacksIfTheThirdDoesNotReconnect() throws IOException {
+        restartAllButTheFirstRack();
+        cluster.runSeconds(2);
 
-        assertThat(largeCluster.countRacks(largeCluster.writeFile("/file", 3))).isEqualTo(2);
+        assertThat(cluster.countRacks(cluster.writeFile("/file", 3))).isEqualTo(2);
+    }
+
+    @Test
+    void placesNoBlockInTwoRacksJustAfterTheReportsOfARackWereInterrupted() {
+        for (SimulatedNode node : firstRack) {
+            node.crash();
+            cluster.nodes.startNode(node);
+            node.setWorkerDelay(Duration.ofSeconds(4), Duration.ofSeconds(5));
+        }
+        cluster.runSeconds(1);
+
+        assertThatThrownBy(() -> cluster.writeFile("/file", 3)).hasMessageContaining("reconnecting");
     }
 
     @Test
@@ -184,11 +193,11 @@ class NeedlessCopyTest {
         return received.node();
     }
 
-    private static void restartOnlyNodesOfTwoRacks(ScriptedCluster largeCluster) {
-        largeCluster.nodes.storageMachines.forEach(SimulatedNode::crash);
-        for (int nodeIndex : new int[] {0, 1, 3}) {
-            largeCluster.nodes.startNode(largeCluster.getStorageNode(nodeIndex));
-        }
-        largeCluster.runSeconds(1);
+    private void restartAllButTheFirstRack() {
+        cluster.nodes.storageMachines.forEach(SimulatedNode::crash);
+        cluster.nodes.storageMachines.stream()
+                .filter(node -> !Arrays.asList(firstRack).contains(node))
+                .forEach(cluster.nodes::startNode);
+        cluster.runSeconds(1);
     }
 }

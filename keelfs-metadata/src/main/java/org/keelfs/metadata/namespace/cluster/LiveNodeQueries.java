@@ -1,8 +1,8 @@
 package org.keelfs.metadata.namespace.cluster;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
@@ -17,6 +17,9 @@ import org.keelfs.metadata.proto.ServiceState;
 
 /** The {@link NodeQueries} of a running, active server. */
 public final class LiveNodeQueries implements NodeQueries {
+    /** Below the 5 s for which a router repeats a refused call. */
+    private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(2);
+
     /** A location, valid for as long as the roster holds the same instance of the node. */
     private record CachedLocation(RosterNode node, NodeLocation location) {}
 
@@ -102,9 +105,9 @@ public final class LiveNodeQueries implements NodeQueries {
     }
 
     @Override
-    public boolean isAnotherRackReconnecting(int[] members, int writableNodeCount) {
-        int maxReconnectingCount = 2 * writableNodeCount;
-        if (roster.getNodeCount() - writableNodeCount <= maxReconnectingCount) {
+    public boolean isAnotherRackReconnecting(int[] members) {
+        long startNanos = liveness.getListeningNanos() - RECONNECT_TIMEOUT.toNanos();
+        if (!accounting.hasStateChangedAfter(startNanos)) {
             return false;
         }
         BitSet rackIndexes = new BitSet();
@@ -113,10 +116,24 @@ public final class LiveNodeQueries implements NodeQueries {
         if (rackIndexes.cardinality() == members.length) {
             return false;
         }
-        List<RosterNode> nodes = liveness.streamReconnectingNodes(accounting)
-                .filter(node -> !roster.isAbsent(node.index()) && !roster.isLost(node.index()))
-                .toList();
-        return nodes.size() > maxReconnectingCount
-                && nodes.stream().anyMatch(node -> !rackIndexes.get(node.rackIndex()));
+        boolean haveMembersReconnected =
+                Arrays.stream(members).allMatch(nodeIndex -> accounting.hasStateChangedAfter(nodeIndex, startNanos));
+        return roster.getNodes().stream()
+                .filter(node -> !rackIndexes.get(node.rackIndex()) && isDisconnected(node))
+                .anyMatch(node -> haveMembersReconnected
+                        || (accounting.hasStateChangedAfter(node.index(), startNanos)
+                                && liveness.isResponsive(node.index())
+                                && roster.hasVolume(node, liveness::hasWorkingVolume)));
+    }
+
+    /** Returns whether only the lack of a heartbeat or of a report stream keeps new blocks from a node that is not lost. */
+    private boolean isDisconnected(RosterNode node) {
+        return node.serviceState() == ServiceState.IN_SERVICE
+                && !roster.isLost(node.index())
+                && !(liveness.isResponsive(node.index())
+                        && roster.hasVolume(
+                                node,
+                                volume -> accounting.getReportState(volume.index())
+                                        == VolumeAccounting.ReportState.STREAMING));
     }
 }

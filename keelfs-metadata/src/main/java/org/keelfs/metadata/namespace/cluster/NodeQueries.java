@@ -28,8 +28,8 @@ public interface NodeQueries {
     int countReconnectingNodes();
 
     /**
-     * Returns whether {@code members} share a rack only because most nodes are reconnecting: more than twice {@code
-     * writableNodeCount}, and one of them in another rack. A node counts until its absence is journaled.
+     * Returns whether {@code members} share a rack while a node of another rack is likely to take blocks again at any moment: its report
+     * stream has just broken although it heartbeats, or every member has just reconnected too. A rack that has died is not awaited.
      */
-    boolean isAnotherRackReconnecting(int[] members, int writableNodeCount);
+    boolean isAnotherRackReconnecting(int[] members);
 }

@@ -148,10 +148,9 @@ public final class PipelineCalls {
                             + " storage nodes, but only " + members.length + " can take it, with "
                             + excludedNodes.length + " excluded by the client");
         }
-        if (cluster.nodes()
-                .isAnotherRackReconnecting(members, cluster.placement().getWritableNodeCount())) {
+        if (cluster.nodes().isAnotherRackReconnecting(members)) {
             // The block would need a rack move moments later.
-            throw new ClientException(ErrorKind.RETRIABLE, "Most storage nodes are reconnecting");
+            throw new ClientException(ErrorKind.RETRIABLE, "The storage nodes of a rack are reconnecting");
         }
         cluster.openBlocks().recordSessions(members);
         AddBlockEdit.Builder edit = AddBlockEdit.newBuilder()
