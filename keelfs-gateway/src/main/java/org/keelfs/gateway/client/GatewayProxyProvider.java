@@ -156,8 +156,7 @@ public final class GatewayProxyProvider implements FailoverProxyProvider<ClientP
             Object mergedResult = MergedWriteCalls.findResult(method.getName(), arguments);
             return mergedResult != null
                     ? mergedResult
-                    : GuardedChanges.<@Nullable Object, Throwable>runChange(
-                            () -> forwardCall(server, method, arguments));
+                    : GuardedChanges.runChange(() -> forwardCall(server, method, arguments));
         }
     }
 

@@ -20,13 +20,13 @@ public final class GuardedChanges {
     private GuardedChanges() {}
 
     /** One call, with its retries. */
-    public interface Change<R extends @Nullable Object, X extends Throwable> {
+    public interface Change<R, X extends Throwable> {
+        @Nullable
         R call() throws IOException, X;
     }
 
     /** Runs {@code change} as often as the server needs. */
-    public static <R extends @Nullable Object, X extends Throwable> R runChange(Change<R, X> change)
-            throws IOException, X {
+    public static <R, X extends Throwable> @Nullable R runChange(Change<R, X> change) throws IOException, X {
         long version = CallOrigin.NO_TARGET_VERSION;
         for (int callCount = 0; callCount < MAX_GUARDED_CALL_COUNT && RequestRetries.CURRENT.isBound(); callCount++) {
             RequestRetries retries = RequestRetries.CURRENT.get();

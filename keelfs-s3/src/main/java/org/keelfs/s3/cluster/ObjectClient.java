@@ -1,5 +1,7 @@
 package org.keelfs.s3.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.Empty;
@@ -193,8 +195,8 @@ public final class ObjectClient {
 
     /** Returns the modification time. */
     public long commitObject(CommitObjectRequest request) throws IOException {
-        RemoteMethod guardedCommit = (controller, bytes) ->
-                GuardedChanges.<BytesValue, ServiceException>runChange(() -> server.commitObject(controller, bytes));
+        RemoteMethod guardedCommit = (controller, bytes) -> requireNonNull(
+                GuardedChanges.<BytesValue, ServiceException>runChange(() -> server.commitObject(controller, bytes)));
         return call(guardedCommit, request, Int64Value.parser()).getValue();
     }
 
