@@ -73,6 +73,9 @@ public final class FeatureVersion {
     /** One message can stand for several orders, or for several requests or pieces of copies. Only a wire version. */
     public static final int MESSAGE_BATCHES = V5;
 
+    /** A storage node closes its order connections and lists its running orders if its report stream asks. Only a wire version. */
+    public static final int ORDER_RESETS = V5;
+
     /** The record of a restore removes every delegation token. */
     public static final int RESTORE_ENDS_TOKENS = V5;
 

@@ -152,6 +152,11 @@ final class CopyScheduler {
         journal.addFailure(blockId, nodeIndex);
     }
 
+    /** Avoids a running node as a target, because it accepts no order connection. */
+    void recordRefusal(int nodeIndex) {
+        failures.recordRefusal(nodeIndex);
+    }
+
     void removeExpiredFailures() {
         failures.removeExpiredFailures();
     }

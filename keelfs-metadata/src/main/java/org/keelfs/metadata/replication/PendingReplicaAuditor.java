@@ -1,5 +1,14 @@
 package org.keelfs.metadata.replication;
 
+import java.util.function.BiConsumer;
+import org.keelfs.core.report.proto.RunningOrders;
+import java.util.List;
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -17,14 +26,14 @@ import org.keelfs.metadata.order.OrderSender;
 /**
  * Settles incremental reports that are overdue. No timeout can tell a late report from a replica that was never stored, so the node
  * is asked, and the block is repaired only if the node says that it has none, or cannot be asked although its reports arrive.
- * Called on the apply thread.
+ * A node that refuses order connections is asked on its report stream. Called on the apply thread.
  */
 final class PendingReplicaAuditor {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
     /**
      * After a reporting node has refused order connections for this long, its report connection is reset, because it may be
-     * stalled. After the same time on a new connection, its unreported replicas count as missing.
+     * stalled. After the same time on a new connection, its unreported replicas count as missing: an older node cannot answer there.
      */
     private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -37,6 +46,11 @@ final class PendingReplicaAuditor {
     private final CopyScheduler copies;
     private final LongConsumer blockEnqueuer;
     private final Consumer<RosterNode> reportResetter;
+    private final BiConsumer<RosterNode, Consumer<RunningOrders>> orderResetter;
+
+    /** The replicas whose confirmation was refused since the last audit. */
+    private final Int2ObjectMap<List<ReplicaVersion>> refusedVersionsByNode = new Int2ObjectLinkedOpenHashMap<>();
+
     private final Int2LongMap firstRefusalNanosByNode = new Int2LongOpenHashMap();
     private final IntSet resetNodes = new IntOpenHashSet();
     private int outstandingCount;
@@ -47,7 +61,9 @@ final class PendingReplicaAuditor {
             OrderSender orders,
             CopyScheduler copies,
             LongConsumer blockEnqueuer,
-            Consumer<RosterNode> reportResetter) {
+            Consumer<RosterNode> reportResetter,
+            BiConsumer<RosterNode, Consumer<RunningOrders>> orderResetter) {
+        this.orderResetter = orderResetter;
         this.cluster = cluster;
         this.evidence = evidence;
         this.orders = orders;
@@ -61,6 +77,8 @@ final class PendingReplicaAuditor {
                 .keySet()
                 .removeIf((int nodeIndex) -> !isReporting(nodeIndex) || !evidence.isAwaited(nodeIndex));
         resetNodes.removeIf((int nodeIndex) -> !evidence.isAwaited(nodeIndex));
+        refusedVersionsByNode.forEach(this::askOnReportStream);
+        refusedVersionsByNode.clear();
         evidence.pollOverdueBlocks(REPORT_TIMEOUT, MAX_BLOCKS_PER_AUDIT).forEach(blockId -> {
             for (int nodeIndex : evidence.getAwaitedNodes(blockId)) {
                 if (mayAsk(nodeIndex)) {
@@ -103,6 +121,36 @@ final class PendingReplicaAuditor {
                                 .areOtherVolumesLostOrFailed(nodeIndex, result.getSearchedVolumeIdsList()));
     }
 
+    /** The answer counts only while the refusals last, because a node that takes orders again can get a new copy of the block. */
+    private void askOnReportStream(int nodeIndex, List<ReplicaVersion> versions) {
+        if (!firstRefusalNanosByNode.containsKey(nodeIndex)) {
+            return;
+        }
+        long firstRefusalNanos = firstRefusalNanosByNode.get(nodeIndex);
+        orderResetter.accept(cluster.roster().getNode(nodeIndex), runningOrders -> {
+            if (!isReporting(nodeIndex)
+                    || !firstRefusalNanosByNode.containsKey(nodeIndex)
+                    || firstRefusalNanosByNode.get(nodeIndex) != firstRefusalNanos) {
+                return;
+            }
+            LongSet copiedBlockIds = new LongOpenHashSet(runningOrders.getCopiedBlockIdsList());
+            for (ReplicaVersion version : versions) {
+                if (!copiedBlockIds.contains(version.getBlockId())
+                        && IntList.of(evidence.getAwaitedNodes(version.getBlockId())).contains(nodeIndex)) {
+                    recordMissingReplica(version, nodeIndex);
+                }
+            }
+            copies.recordRefusal(nodeIndex);
+        });
+    }
+
+    private void recordMissingReplica(ReplicaVersion version, int nodeIndex) {
+        if (cluster.isCurrent(version)) {
+            copies.recordDenial(version.getBlockId(), nodeIndex);
+            blockEnqueuer.accept(version.getBlockId());
+        }
+    }
+
     private boolean isReporting(int nodeIndex) {
         return cluster.liveness().isResponsive(nodeIndex)
                 && cluster.accounting().isNodeAccounted(nodeIndex)
@@ -135,15 +183,16 @@ final class PendingReplicaAuditor {
             if (result.getOutcome() != Outcome.OUTCOME_REFUSED) {
                 firstRefusalNanosByNode.remove(nodeIndex);
                 resetNodes.remove(nodeIndex);
+            } else {
+                refusedVersionsByNode.computeIfAbsent(nodeIndex, _ -> new ArrayList<>()).add(version);
             }
             boolean lacksReplica = switch (result.getOutcome()) {
                 case OUTCOME_MISMATCH -> true;
                 case OUTCOME_REFUSED -> handleRefusal(nodeIndex);
                 default -> hasNoReplica(nodeIndex, result);
             };
-            if (lacksReplica && cluster.isCurrent(version)) {
-                copies.recordDenial(version.getBlockId(), nodeIndex);
-                blockEnqueuer.accept(version.getBlockId());
+            if (lacksReplica) {
+                recordMissingReplica(version, nodeIndex);
             }
         });
     }

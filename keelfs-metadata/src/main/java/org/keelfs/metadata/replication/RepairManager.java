@@ -1,5 +1,7 @@
 package org.keelfs.metadata.replication;
 
+import java.util.function.BiConsumer;
+import org.keelfs.core.report.proto.RunningOrders;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.BitSet;
@@ -105,6 +107,7 @@ public final class RepairManager implements AutoCloseable {
             BlockPlacement placement,
             OrderSender orders,
             Consumer<RosterNode> reportResetter,
+            BiConsumer<RosterNode, Consumer<RunningOrders>> orderResetter,
             BalancerState balancerState,
             EditLog editLog) {
         this.cluster = cluster;
@@ -117,7 +120,12 @@ public final class RepairManager implements AutoCloseable {
         queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, editLog, barrier, configuration);
         scanner = new ReplicationScanner(cluster, evidence);
         pendingReplicaAuditor = new PendingReplicaAuditor(
-                cluster, evidence, orders, queue.getCopies(), queue::enqueueBlock, reportResetter);
+                cluster, evidence, orders, queue.getCopies(), queue::enqueueBlock, reportResetter,
+ (node, callback) -> orderResetter.accept(node, runningOrders -> {
+ if (!closed) {
+ callback.accept(runningOrders);
+ }
+ }));
         obsoleteReplicaDeleter =
                 new ObsoleteReplicaDeleter(cluster, orders, new SealedPrefixSalvager(cluster, orders)::salvageBlock);
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.report;
 
+import java.util.function.Consumer;
+import org.keelfs.core.report.proto.RunningOrders;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
@@ -50,6 +52,8 @@ final class NodeReportStream implements SweepScheduler.Participant {
     /** Keeps a {@code SweepResult} within the protocol's message size. */
     private static final int MAX_RESULT_CHUNK_COUNT = 256;
 
+    private static final int MAX_UNANSWERED_RESET_COUNT = 16;
+
     private final ReportContext context;
     private final String nodeName;
     private final Executor executor;
@@ -70,6 +74,7 @@ final class NodeReportStream implements SweepScheduler.Participant {
 
     // The state of the latest connection.
     private @Nullable Connection<ServerReportMessage> connection;
+    private final Deque<Consumer<RunningOrders>> resetCallbacks = new ArrayDeque<>();
     private ReportHello hello = ReportHello.getDefaultInstance();
     private boolean started;
     private boolean sweepOffered;
@@ -134,6 +139,7 @@ final class NodeReportStream implements SweepScheduler.Participant {
             closedConnection.close();
             connection = null;
             waitingMessages.clear();
+            resetCallbacks.clear();
             sweepChunks.clear();
             volumesById.values().forEach(VolumeReport::interrupt);
         }
@@ -210,6 +216,16 @@ final class NodeReportStream implements SweepScheduler.Participant {
                 && connection != null
                 && connection.getWireVersion() >= FeatureVersion.REPORT_PROBES) {
             send(ServerReportMessage.newBuilder().setProbeNumber(probeNumber));
+        }
+    }
+
+    void resetOrders(Consumer<RunningOrders> callback) {
+        if (started
+                && connection != null
+                && connection.getWireVersion() >= FeatureVersion.ORDER_RESETS
+                && resetCallbacks.size() < MAX_UNANSWERED_RESET_COUNT) {
+            resetCallbacks.add(callback);
+            send(ServerReportMessage.newBuilder().setResetOrders(true));
         }
     }
 
@@ -320,6 +336,12 @@ final class NodeReportStream implements SweepScheduler.Participant {
             case BARRIER_EPOCH ->
                 context.applyLoop().execute(() -> context.accounting().recordBarrier(nodeName, message));
             case ANSWERED_PROBE_NUMBER -> recordProbeAnswer(message.getAnsweredProbeNumber());
+            case ORDERS_RESET -> {
+                Consumer<RunningOrders> callback = resetCallbacks.poll();
+                if (callback != null && message.hasRunningOrders()) {
+                    context.applyLoop().execute(() -> callback.accept(message.getRunningOrders()));
+                }
+            }
             case RECHECK_REQUEST -> recheckReplicas(message.getRecheckRequest());
             case HELLO, MESSAGE_NOT_SET ->
                 throw new ProtocolViolationException("unexpected " + message.getMessageCase());

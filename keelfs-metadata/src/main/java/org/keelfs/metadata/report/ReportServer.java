@@ -1,5 +1,6 @@
 package org.keelfs.metadata.report;
 
+import org.keelfs.core.report.proto.RunningOrders;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.util.List;
@@ -163,6 +164,14 @@ public final class ReportServer implements AutoCloseable {
         long probeNumber = ++lastProbeNumber;
         nodes.forEach(node -> runOnStream(node, stream -> stream.sendProbe(probeNumber)));
         return probeNumber;
+    }
+
+    /**
+     * Has {@code node} close its order connections. If it answers, {@code callback} gets its running orders on the apply thread, after
+     * the changes of all its other orders.
+     */
+    public void resetOrders(RosterNode node, Consumer<RunningOrders> callback) {
+        runOnStream(node, stream -> stream.resetOrders(callback));
     }
 
     /** Closes the report connection of {@code node}. Its volumes are interrupted until it resumes on a new one. */

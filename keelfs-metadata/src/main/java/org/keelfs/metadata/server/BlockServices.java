@@ -60,6 +60,7 @@ final class BlockServices implements AutoCloseable {
                 placement,
                 orders,
                 reportServer::resetConnection,
+                reportServer::resetOrders,
                 state.balancer(),
                 editLog);
         editLog.runWhenCommitted(() -> reportServer.requestBarrier(editLog.getEpoch()));

@@ -130,6 +130,7 @@ public final class StorageNode implements AutoCloseable {
                         positionStore::getNamespaceId,
                         readGate,
                         orderReceiver::findRunningOrders,
+                        orderReceiver::closeConnections,
                         this::sendHeartbeats),
                 configuration.get(StorageNodeSettings.DIGEST_INTERVAL));
         try {

@@ -1,5 +1,8 @@
 package org.keelfs.storage.order;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
@@ -24,6 +27,7 @@ public final class OrderReceiver {
     private final LogPositionStore positionStore;
     private final OrderExecutor executor;
     private final OrderLog orderLog;
+    private final Set<OrderConnection> connections = new LinkedHashSet<>();
     private Order lastAdmitted = Order.getDefaultInstance();
 
     public OrderReceiver(String nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
@@ -34,7 +38,18 @@ public final class OrderReceiver {
     }
 
     public ConnectionHandler<Order> accept(Connection<OrderResult> connection) {
-        return new OrderConnection(connection);
+        OrderConnection handler = new OrderConnection(connection);
+        connections.add(handler);
+        return handler;
+    }
+
+    /** Makes sure that no delayed order arrives, and returns what {@link #findRunningOrders} does for the last admitted epoch. */
+    public Optional<RunningOrders> closeConnections() {
+        for (OrderConnection handler : List.copyOf(connections)) {
+            handler.connection.close();
+            handler.onClosed("a server has reset the orders");
+        }
+        return findRunningOrders(lastAdmitted.getEpoch());
     }
 
     /** Returns the running orders, or empty while an order before {@code epoch} can still start, or they are too many. */
@@ -126,6 +141,7 @@ public final class OrderReceiver {
         /** The sender no longer tracks its copies, and will order them again if they are still needed. */
         @Override
         public void onClosed(String reason) {
+            connections.remove(this);
             for (long blockId : copiedBlockIds.toLongArray()) {
                 executor.cancelCopy(blockId);
             }

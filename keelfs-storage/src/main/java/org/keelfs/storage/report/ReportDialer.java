@@ -29,13 +29,16 @@ final class ReportDialer implements ConnectionHandler<ServerReportMessage> {
     private final NodeAddress server;
     private final ChangeLog changeLog;
     private final List<VolumeStatus> volumes;
+    private final Runnable eventApplier;
     private @Nullable Connection<NodeReportMessage> connection;
     private @Nullable ReportStream stream;
     private Cancellable redialTimer = () -> {};
     private long appliedSequence;
     private int stalledCheckCount;
 
-    ReportDialer(ReportContext context, NodeAddress server, ChangeLog changeLog, List<VolumeStatus> volumes) {
+    /** {@code eventApplier} brings {@code changeLog} and {@code volumes} up to date. */
+    ReportDialer(ReportContext context, NodeAddress server, ChangeLog changeLog, List<VolumeStatus> volumes, Runnable eventApplier) {
+        this.eventApplier = eventApplier;
         this.context = context;
         this.server = server;
         this.changeLog = changeLog;
@@ -86,6 +89,7 @@ final class ReportDialer implements ConnectionHandler<ServerReportMessage> {
         if (stream == null) {
             stream = new ReportStream(context, requireNonNull(connection), changeLog, volumes, message.getWelcome());
         }
+        eventApplier.run();
         runOnStream(openStream -> openStream.handleMessage(message));
     }
 

@@ -113,7 +113,7 @@ public final class ReportService {
     }
 
     public void addServer(NodeAddress server) {
-        dialersByServer.put(server, new ReportDialer(context, server, changeLog, volumes));
+        dialersByServer.put(server, new ReportDialer(context, server, changeLog, volumes, this::applyEvents));
     }
 
     public void removeServer(NodeAddress server) {
@@ -122,6 +122,7 @@ public final class ReportService {
 
     /** Answers the barriers whose epoch has been saved. */
     public void answerBarriers() {
+        applyEvents();
         dialers.forEach(dialer -> dialer.runOnStream(ReportStream::answerBarrier));
     }
 
@@ -159,10 +160,15 @@ public final class ReportService {
 
     private void sendEvents(AtomicBoolean scheduled) {
         scheduled.set(false);
+        applyEvents();
+        dialers.forEach(dialer -> dialer.runOnStream(_ -> {}));
+    }
+
+    /** Precedes every answer to a server. A copy can end before the task of its change runs, and would then be in neither list. */
+    private void applyEvents() {
         for (Runnable event = pendingEvents.poll(); event != null; event = pendingEvents.poll()) {
             event.run();
         }
-        dialers.forEach(dialer -> dialer.runOnStream(_ -> {}));
     }
 
     private void updateVolume(VolumeStatus status) {

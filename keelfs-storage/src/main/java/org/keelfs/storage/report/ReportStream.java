@@ -161,6 +161,11 @@ final class ReportStream {
                 queueMarker(
                         changeLog.getLastSequence(),
                         NodeReportMessage.newBuilder().setAnsweredProbeNumber(message.getProbeNumber()));
+            case RESET_ORDERS -> {
+                NodeReportMessage.Builder answer = NodeReportMessage.newBuilder().setOrdersReset(true);
+                context.orderResetter().get().ifPresent(answer::setRunningOrders);
+                queueMarker(changeLog.getLastSequence(), answer);
+            }
             case WELCOME -> {}
             case MESSAGE_NOT_SET -> throw new ProtocolViolationException("report message is empty");
         }

@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import org.keelfs.core.version.FeatureVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,10 +67,58 @@ class RepairProgressTest {
         assertThat(slow.countRacks(blockId)).isEqualTo(3);
     }
 
+    /** A node of the previous release cannot be asked on its report stream. */
     @Test
     void repeatsAnInterruptedCopyElsewhereIfItsTargetKeepsRefusingOrders() throws IOException {
         ScriptedCluster slow = createSlowCluster("0,1,2,0,1,2");
+        for (SimulatedNode node : slow.nodes.storageMachines.subList(2, 6)) {
+            node.crash();
+            slow.simulation.getNetwork().setMaxWireVersion(node, FeatureVersion.V4);
+            slow.nodes.startNode(node);
+        }
+        slow.runSeconds(5);
         long blockId = slow.writeFile("/file", 2, 0, 1);
+        SimulatedNode target = interruptCopyToRefusingTarget(slow);
+
+        slow.runSeconds(30);
+        slow.assertOrderCounts(1, 0);
+        slow.runSeconds(60);
+
+        assertThat(slow.findHolders(blockId)).hasSize(3).doesNotContain(target);
+    }
+
+    @Test
+    void repeatsAnInterruptedCopyWithinTheStatedTimeIfItsTargetRefusesOrders() throws IOException {
+        ScriptedCluster slow = createSlowCluster("0,1,2,0,1,2");
+        long blockId = slow.writeFile("/file", 2, 0, 1);
+        SimulatedNode target = interruptCopyToRefusingTarget(slow);
+
+        slow.runSeconds(10);
+
+        assertThat(slow.findHolders(blockId)).hasSize(3).doesNotContain(target);
+        slow.assertOrderCounts(2, 0);
+    }
+
+    /** The copy writes its last piece when it is cancelled, and that takes longer than the server's questions. */
+    @Test
+    void awaitsARunningCopyWhoseTargetRefusesOrders() throws IOException {
+        ScriptedCluster small = new ScriptedCluster(1, 6, Map.of());
+        long blockId = small.writeFile("/file", 2, 0, 1);
+        small.nodes.storageMachines.subList(2, 6).forEach(node -> node.stallWorkerPool("copy-write", Duration.ofSeconds(20)));
+        small.call(new ClientRequest.SetReplication("/file", 3));
+        small.runSeconds(1);
+        SimulatedNode target = small.orders.getFirst().node();
+        small.simulation.getNetwork().stallConnections(target, OrderProtocol.PROTOCOL, Duration.ofMinutes(5));
+        small.simulation.getNetwork().refuseConnections(target);
+
+        small.runSeconds(40);
+
+        assertThat(small.findHolders(blockId)).hasSize(3).contains(target);
+        small.assertOrderCounts(1, 0);
+    }
+
+    /** Raises the replication of /file, and returns the target of its copy, which is cut off from the sources and refuses orders. */
+    private static SimulatedNode interruptCopyToRefusingTarget(ScriptedCluster slow) {
         SimulatedNode source = slow.getStorageNode(0);
         slow.simulation
                 .getNetwork()
@@ -81,12 +130,7 @@ class RepairProgressTest {
         slow.simulation.getNetwork().partition(List.of(source, slow.getStorageNode(1)), List.of(target));
         slow.simulation.getNetwork().refuseConnections(target);
         slow.simulation.getNetwork().resetConnections(target);
-
-        slow.runSeconds(30);
-        slow.assertOrderCounts(1, 0);
-        slow.runSeconds(60);
-
-        assertThat(slow.findHolders(blockId)).hasSize(3).doesNotContain(target);
+        return target;
     }
 
     @Test
