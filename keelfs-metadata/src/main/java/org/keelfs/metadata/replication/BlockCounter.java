@@ -51,6 +51,9 @@ public final class BlockCounter {
         if (!assessment.assessBlock(blockId)) {
             scan.addOpenBlock(
                     PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId), cluster);
+            if (cluster.hasHolderDigests() && cluster.hasUncountedReplicaOutsidePipeline(blockId)) {
+                evidence.getOutdatedSlots().add(BlockId.getSlot(blockId));
+            }
             return null;
         }
         if (seemsDigestOutdated(blockId)) {

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.replication;
 
+import java.util.BitSet;
+import com.google.common.primitives.Ints;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -67,6 +69,22 @@ public record ClusterView(
                         && blocks.isSealed(blockId)
                         && blocks.getStamp(blockId) == version.getGenerationStamp()
                         && blocks.getLength(blockId) <= version.getLength());
+    }
+
+    /**
+     * Returns whether the digest of an open block may lack a returning volume's replica. That replica is outside the pipeline, and is
+     * current again if the append changes nothing.
+     */
+    boolean hasUncountedReplicaOutsidePipeline(long blockId) {
+        BitSet uncountedVolumes = accounting.getUncountedVolumes().getVolumes();
+        return !uncountedVolumes.isEmpty()
+                && blocks.exists(blockId)
+                && blocks.isOpen(blockId)
+                && blocks.hasShorterReplicasFlag(blockId)
+                && locations.getReplicas(blockId).stream()
+                        .anyMatch(classified -> uncountedVolumes.get(classified.replica().volumeIndex())
+                                && classified.replica().stamp() == blocks.getStamp(blockId)
+                                && !Ints.contains(blocks.getMembers(blockId), classified.nodeIndex()));
     }
 
     /** Returns whether the volume is in service and reporting, so that a deletion on it can succeed. */

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.block.HolderDigest;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
@@ -123,6 +124,9 @@ final class HolderDigestWriter implements AutoCloseable {
                 } else if (holders.needsMoreDenials()) {
                     continue;
                 }
+            } else if (cluster.hasUncountedReplicaOutsidePipeline(blockId)
+                    && cluster.blocks().getHolderDigest(blockId) != HolderDigest.UNKNOWN) {
+                digests.addBlockIds(blockId).addDigests(HolderDigest.UNKNOWN);
             }
             if (holders.removeDenials(blockId)) {
                 deniedBlockIds.add(blockId);

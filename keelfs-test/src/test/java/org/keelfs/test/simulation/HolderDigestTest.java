@@ -48,6 +48,27 @@ class HolderDigestTest {
         return LongStream.range(0, Long.getLong("digest.seeds", 12));
     }
 
+    /** The server that applies the close cannot correct the digest, because it has not heard from the returned node. */
+    @Test
+    void awaitsANodeThatReturnedDuringAnEmptyAppend() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.getStorageNode(3).crash();
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(2);
+        AppendResult append = cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(10);
+        cluster.getStorageNode(0).crash();
+        restartServers(cluster);
+
+        cluster.call(new ClientRequest.Complete("/file", 0, GO_CLIENT, append.lastBlock().block()));
+        cluster.runSeconds(20);
+
+        assertThat(cluster.explainBlock(blockId)).contains("storage-0");
+        cluster.assertOrderCounts(0, 0);
+    }
+
     /** After a random history, every server restarts without two nodes. Then another node is drained, or lost before or after its report. */
     @ParameterizedTest
     @MethodSource("listSeeds")
