@@ -76,6 +76,9 @@ public final class FeatureVersion {
     /** A storage node closes its order connections and lists its running orders if its report stream asks. Only a wire version. */
     public static final int ORDER_RESETS = V5;
 
+    /** A record closes the block of an idle stream for its repair, and another reopens it under the same lease. */
+    public static final int IDLE_BLOCK_CLOSES = V5;
+
     /** The record of a restore removes every delegation token. */
     public static final int RESTORE_ENDS_TOKENS = V5;
 

@@ -112,11 +112,6 @@ public enum ClientProfile {
         return this != GO;
     }
 
-    /** Returns whether a live writer is known either to repair a failed pipeline of its open block, or to have failed with it. */
-    public boolean noticesFailedPipeline() {
-        return usesHadoopLibrary() || this == GO;
-    }
-
     /** Returns whether a writer may ask for its next block although the last one has failed, or after it has forgotten that block. */
     public boolean mayMisstateLastBlock() {
         return this == GO;

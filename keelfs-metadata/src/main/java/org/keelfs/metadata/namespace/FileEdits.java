@@ -15,6 +15,7 @@ import org.keelfs.metadata.namespace.proto.ConcatEdit;
 import org.keelfs.metadata.namespace.proto.CreateEdit;
 import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
 import org.keelfs.metadata.namespace.proto.FsyncEdit;
+import org.keelfs.metadata.namespace.proto.IssueGenerationEdit;
 import org.keelfs.metadata.namespace.proto.ReplaceBlockEdit;
 import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
 import org.keelfs.metadata.namespace.proto.SetReplicationEdit;
@@ -91,7 +92,16 @@ final class FileEdits {
     }
 
     void abandonBlock(AbandonBlockEdit edit) {
-        changeFile(edit.getInode(), () -> blocks.closeOpenBlock(edit.getInode(), 0));
+        changeFile(edit.getInode(), () -> blocks.closeOpenBlock(edit.getInode(), edit.getKeptLength()));
+    }
+
+    /** Returns the new stamp. */
+    long issueGeneration(IssueGenerationEdit edit) {
+        int file = edit.getInode();
+        if (edit.getReopenedMembersCount() > 0) {
+            changeFile(file, () -> blocks.reopenLastBlock(file, toArray(edit.getReopenedMembersList())));
+        }
+        return blocks.issueGeneration(blocks.getLastBlock(file));
     }
 
     void fsync(FsyncEdit edit) {

@@ -351,7 +351,7 @@ public final class NamespaceState implements DurableState {
             case ADD_BLOCK -> id = fileEdits.addBlock(edit.getAddBlock());
             case ISSUE_GENERATION -> {
                 id = fileBlocks.getLastBlock(edit.getIssueGeneration().getInode());
-                value = fileBlocks.issueGeneration(id);
+                value = fileEdits.issueGeneration(edit.getIssueGeneration());
             }
             case BEGIN_RECOVERY -> value = fileEdits.beginRecovery(edit.getBeginRecovery());
             case RESERVE_BLOCK -> id = fileEdits.reserveBlock(edit.getReserveBlock());

@@ -1,7 +1,7 @@
 package org.keelfs.metadata.replication;
 
-import java.util.BitSet;
 import com.google.common.primitives.Ints;
+import java.util.BitSet;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -82,9 +82,10 @@ public record ClusterView(
                 && blocks.isOpen(blockId)
                 && blocks.hasShorterReplicasFlag(blockId)
                 && locations.getReplicas(blockId).stream()
-                        .anyMatch(classified -> uncountedVolumes.get(classified.replica().volumeIndex())
-                                && classified.replica().stamp() == blocks.getStamp(blockId)
-                                && !Ints.contains(blocks.getMembers(blockId), classified.nodeIndex()));
+                        .anyMatch(classified ->
+                                uncountedVolumes.get(classified.replica().volumeIndex())
+                                        && classified.replica().stamp() == blocks.getStamp(blockId)
+                                        && !Ints.contains(blocks.getMembers(blockId), classified.nodeIndex()));
     }
 
     /** Returns whether the volume is in service and reporting, so that a deletion on it can succeed. */

@@ -1,12 +1,12 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.block.HolderDigest;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.HolderDigest;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.proto.HolderDigests;
 import org.keelfs.metadata.proto.ReplicaBounds;

@@ -1,24 +1,24 @@
 package org.keelfs.metadata.replication;
 
-import java.util.function.BiConsumer;
-import org.keelfs.core.report.proto.RunningOrders;
-import java.util.List;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
 import org.keelfs.metadata.order.OrderSender;
@@ -136,7 +136,8 @@ final class PendingReplicaAuditor {
             LongSet copiedBlockIds = new LongOpenHashSet(runningOrders.getCopiedBlockIdsList());
             for (ReplicaVersion version : versions) {
                 if (!copiedBlockIds.contains(version.getBlockId())
-                        && IntList.of(evidence.getAwaitedNodes(version.getBlockId())).contains(nodeIndex)) {
+                        && IntList.of(evidence.getAwaitedNodes(version.getBlockId()))
+                                .contains(nodeIndex)) {
                     recordMissingReplica(version, nodeIndex);
                 }
             }
@@ -184,7 +185,9 @@ final class PendingReplicaAuditor {
                 firstRefusalNanosByNode.remove(nodeIndex);
                 resetNodes.remove(nodeIndex);
             } else {
-                refusedVersionsByNode.computeIfAbsent(nodeIndex, _ -> new ArrayList<>()).add(version);
+                refusedVersionsByNode
+                        .computeIfAbsent(nodeIndex, _ -> new ArrayList<>())
+                        .add(version);
             }
             boolean lacksReplica = switch (result.getOutcome()) {
                 case OUTCOME_MISMATCH -> true;

@@ -1,17 +1,17 @@
 package org.keelfs.metadata.replication;
 
-import java.util.function.BiConsumer;
-import org.keelfs.core.report.proto.RunningOrders;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
@@ -120,12 +120,17 @@ public final class RepairManager implements AutoCloseable {
         queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, editLog, barrier, configuration);
         scanner = new ReplicationScanner(cluster, evidence);
         pendingReplicaAuditor = new PendingReplicaAuditor(
-                cluster, evidence, orders, queue.getCopies(), queue::enqueueBlock, reportResetter,
- (node, callback) -> orderResetter.accept(node, runningOrders -> {
- if (!closed) {
- callback.accept(runningOrders);
- }
- }));
+                cluster,
+                evidence,
+                orders,
+                queue.getCopies(),
+                queue::enqueueBlock,
+                reportResetter,
+                (node, callback) -> orderResetter.accept(node, runningOrders -> {
+                    if (!closed) {
+                        callback.accept(runningOrders);
+                    }
+                }));
         obsoleteReplicaDeleter =
                 new ObsoleteReplicaDeleter(cluster, orders, new SealedPrefixSalvager(cluster, orders)::salvageBlock);
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);

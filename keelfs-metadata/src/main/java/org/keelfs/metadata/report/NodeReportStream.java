@@ -1,7 +1,5 @@
 package org.keelfs.metadata.report;
 
-import java.util.function.Consumer;
-import org.keelfs.core.report.proto.RunningOrders;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ProtocolViolationException;
@@ -27,6 +26,7 @@ import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.report.proto.ReportAcknowledgement;
 import org.keelfs.core.report.proto.ReportHello;
 import org.keelfs.core.report.proto.ReportWelcome;
+import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.report.proto.SweepResult;
 import org.keelfs.core.report.proto.VolumeDigest;

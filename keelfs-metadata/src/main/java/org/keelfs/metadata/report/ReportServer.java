@@ -1,6 +1,5 @@
 package org.keelfs.metadata.report;
 
-import org.keelfs.core.report.proto.RunningOrders;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.ReportHello;
+import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;

@@ -1,9 +1,9 @@
 package org.keelfs.storage.report;
 
-import java.util.function.Supplier;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;

@@ -37,7 +37,12 @@ final class ReportDialer implements ConnectionHandler<ServerReportMessage> {
     private int stalledCheckCount;
 
     /** {@code eventApplier} brings {@code changeLog} and {@code volumes} up to date. */
-    ReportDialer(ReportContext context, NodeAddress server, ChangeLog changeLog, List<VolumeStatus> volumes, Runnable eventApplier) {
+    ReportDialer(
+            ReportContext context,
+            NodeAddress server,
+            ChangeLog changeLog,
+            List<VolumeStatus> volumes,
+            Runnable eventApplier) {
         this.eventApplier = eventApplier;
         this.context = context;
         this.server = server;

@@ -162,7 +162,8 @@ final class ReportStream {
                         changeLog.getLastSequence(),
                         NodeReportMessage.newBuilder().setAnsweredProbeNumber(message.getProbeNumber()));
             case RESET_ORDERS -> {
-                NodeReportMessage.Builder answer = NodeReportMessage.newBuilder().setOrdersReset(true);
+                NodeReportMessage.Builder answer =
+                        NodeReportMessage.newBuilder().setOrdersReset(true);
                 context.orderResetter().get().ifPresent(answer::setRunningOrders);
                 queueMarker(changeLog.getLastSequence(), answer);
             }

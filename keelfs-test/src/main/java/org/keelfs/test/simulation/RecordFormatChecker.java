@@ -29,6 +29,8 @@ final class RecordFormatChecker {
                 || edit.getFinishRecovery().getLossAccepted()
                 || edit.getCommitObject().hasInvocation()
                 || edit.hasInvocation()
+                || edit.getAbandonBlock().getKeptLength() > 0
+                || edit.getIssueGeneration().getReopenedMembersCount() > 0
                 || edit.getMarkDirectory().getHashesValues()
                 || edit.getUpdateWatches().getWatchesList().stream().anyMatch(watch -> watch.getIdleMillis() != 0)
                 || edit.getSetSchedule().getRulesList().stream().anyMatch(rule -> rule.getDoneRangesCount() > 0);

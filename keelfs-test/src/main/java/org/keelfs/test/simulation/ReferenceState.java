@@ -167,7 +167,10 @@ final class ReferenceState {
             case UPDATE_PIPELINE -> edit.getUpdatePipeline().getInode();
             default -> 0;
         };
-        if (inode != 0) {
+        // The server itself closes and reopens an idle block.
+        if (inode != 0
+                && edit.getAbandonBlock().getKeptLength() == 0
+                && edit.getIssueGeneration().getReopenedMembersCount() == 0) {
             String clientName = requireNonNull(state.namespace().getLeases().findLease(inode))
                     .getClientName();
             check(
@@ -185,7 +188,12 @@ final class ReferenceState {
                 closeOpenBlock(edit.getAddBlock().getInode(), edit.getAddBlock().getPreviousLength());
             case CLOSE ->
                 closeOpenBlock(edit.getClose().getInode(), edit.getClose().getLastLength());
-            case ABANDON_BLOCK -> closeOpenBlock(edit.getAbandonBlock().getInode(), 0);
+            // The writer of an idle block has not ended.
+            case ABANDON_BLOCK -> {
+                if (edit.getAbandonBlock().getKeptLength() == 0) {
+                    closeOpenBlock(edit.getAbandonBlock().getInode(), 0);
+                }
+            }
             case FINISH_RECOVERY ->
                 closeOpenBlock(
                         edit.getFinishRecovery().getInode(),

@@ -62,7 +62,8 @@ class HolderDigestTest {
         cluster.getStorageNode(0).crash();
         restartServers(cluster);
 
-        cluster.call(new ClientRequest.Complete("/file", 0, GO_CLIENT, append.lastBlock().block()));
+        cluster.call(new ClientRequest.Complete(
+                "/file", 0, GO_CLIENT, append.lastBlock().block()));
         cluster.runSeconds(20);
 
         assertThat(cluster.explainBlock(blockId)).contains("storage-0");

@@ -30,7 +30,6 @@ import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
-import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -720,14 +719,13 @@ class RecoveryEvidenceTest {
 
     @ParameterizedTest
     @ValueSource(ints = {700, 1400})
-    void repairsTheBlockOfAnIdleRustAppendBeforeItsLastReplicaIsLost(int length) throws IOException {
+    void repairsTheBlockOfAnIdleRustAppendAfterOneLoss(int length) throws IOException {
         writeIdleAppend(RUST_CLIENT, length);
 
         failVolumes(0);
-        cluster.runSeconds(140);
+        cluster.runSeconds(110);
         assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
-        failVolumes(1);
-        cluster.runSeconds(140);
+        cluster.runSeconds(30);
 
         cluster.assertClosedWithLength("/file", length);
         cluster.assertReplicas(blockId, 3, length);
@@ -746,9 +744,6 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The block of an idle stream that can still replace a member is not repaired after one loss",
-            failure = "repairs the block of an unused append after one loss")
     void repairsTheBlockOfAnUnusedAppendAfterOneLoss() throws IOException {
         startAppend(ScriptedCluster.WRITER);
 

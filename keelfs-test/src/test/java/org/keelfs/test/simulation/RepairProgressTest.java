@@ -3,7 +3,6 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
-import org.keelfs.core.version.FeatureVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
@@ -104,7 +104,10 @@ class RepairProgressTest {
     void awaitsARunningCopyWhoseTargetRefusesOrders() throws IOException {
         ScriptedCluster small = new ScriptedCluster(1, 6, Map.of());
         long blockId = small.writeFile("/file", 2, 0, 1);
-        small.nodes.storageMachines.subList(2, 6).forEach(node -> node.stallWorkerPool("copy-write", Duration.ofSeconds(20)));
+        small.nodes
+                .storageMachines
+                .subList(2, 6)
+                .forEach(node -> node.stallWorkerPool("copy-write", Duration.ofSeconds(20)));
         small.call(new ClientRequest.SetReplication("/file", 3));
         small.runSeconds(1);
         SimulatedNode target = small.orders.getFirst().node();

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.lease.LeaseRenewals;
@@ -15,7 +16,7 @@ import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.cluster.StorageCluster;
 
 /**
- * Finds open blocks whose writers do not replace lost members. Repair skips open blocks, so only a lease recovery helps them. A stream
+ * Finds open blocks whose writers do not replace lost members. Repair skips open blocks, so they must be closed. A stream
  * has no pipeline before an append's first byte and at a block boundary, Rust replaces a member only when it writes, and Go never.
  * It also finds appends that stay unreadable until their recovery.
  */
@@ -35,6 +36,9 @@ final class IdleBlockMonitor {
     private final Clock clock;
     private final Long2LongMap firstSeenNanosByBlockId = new Long2LongOpenHashMap();
 
+    /** The last issued stamp of each of those blocks. A writer that gets another is replacing the member, and its timeout starts again. */
+    private final Long2LongMap issuedStampsByBlockId = new Long2LongOpenHashMap();
+
     /** The first probe of the members after each block's timeout. */
     private final Long2LongMap probeNumbersByBlockId = new Long2LongOpenHashMap();
 
@@ -45,7 +49,7 @@ final class IdleBlockMonitor {
         this.clock = clock;
     }
 
-    /** Examines the open block of {@code lease}, and returns whether the lease must be recovered. */
+    /** Examines the open block of {@code lease}, and returns whether it must be closed: by a lease recovery, unless it has {@link #findIdleLength}. */
     boolean checkNeedsRecovery(Lease lease) {
         long blockId = blocks.findOpenBlock(lease.getInode());
         OptionalLong timeoutNanos = blockId == 0 ? OptionalLong.empty() : findTimeoutNanos(lease, blockId);
@@ -54,7 +58,10 @@ final class IdleBlockMonitor {
             return false;
         }
         long nowNanos = clock.nowNanos();
-        firstSeenNanosByBlockId.putIfAbsent(blockId, nowNanos);
+        long issuedStamp = blocks.getLastIssuedGeneration(blockId);
+        if (issuedStampsByBlockId.put(blockId, issuedStamp) != issuedStamp) {
+            firstSeenNanosByBlockId.put(blockId, nowNanos);
+        }
         // A writer can replace a member only while the server takes its calls.
         long elapsedNanos = Math.min(nowNanos - firstSeenNanosByBlockId.get(blockId), renewals.getAvailableNanos());
         if (elapsedNanos < timeoutNanos.getAsLong()) {
@@ -62,6 +69,31 @@ final class IdleBlockMonitor {
             return false;
         }
         return confirmReports(blockId);
+    }
+
+    /**
+     * Returns the length at which the open block can be closed without the loss of its lease, or 0. Hadoop's client is done with a full
+     * block, and asks for a new stamp before it appends to another. A stamp that is issued already could still reach the replicas.
+     */
+    long findIdleLength(Lease lease, long blockSize) {
+        long blockId = blocks.findOpenBlock(lease.getInode());
+        long stamp = blocks.getVersion(blockId).generation();
+        List<ClassifiedReplica> survivors =
+                cluster.openBlocks().findSurvivingReplicas(blockId, blocks.getMembers(blockId));
+        if (!ClientProfile.identifyWriter(lease.getClientName()).usesHadoopLibrary()
+                || blocks.getLastIssuedGeneration(blockId) != stamp
+                || blocks.wasOpenAtBackup(blockId)
+                || survivors.size() < Math.max(2, lease.getMinReplicaCount())) {
+            return 0;
+        }
+        long length = survivors.getFirst().replica().length();
+        boolean isUnusedAppend = length == lease.getSavedBlockLength() && length == blocks.getLength(blockId);
+        boolean areFinalized = survivors.stream()
+                .map(ClassifiedReplica::replica)
+                .allMatch(replica -> replica.isFinalized() && replica.stamp() == stamp && replica.length() == length);
+        return areFinalized && (isUnusedAppend || (length == blockSize && length >= blocks.getLength(blockId)))
+                ? length
+                : 0;
     }
 
     /** No timeout can tell a lost replica from a stalled report stream, so this returns true only once the members have answered a probe. */
@@ -78,11 +110,13 @@ final class IdleBlockMonitor {
 
     private void forgetBlock(long blockId) {
         firstSeenNanosByBlockId.remove(blockId);
+        issuedStampsByBlockId.remove(blockId);
         probeNumbersByBlockId.remove(blockId);
     }
 
     void restartTimeouts() {
         firstSeenNanosByBlockId.clear();
+        issuedStampsByBlockId.clear();
         probeNumbersByBlockId.clear();
     }
 
@@ -96,7 +130,7 @@ final class IdleBlockMonitor {
         }
     }
 
-    /** Returns how long the block's state must last before the lease is recovered, or nothing if that state needs no recovery. */
+    /** Returns how long the block's state must last before it is closed, or nothing if that state needs no recovery. */
     private OptionalLong findTimeoutNanos(Lease lease, long blockId) {
         int[] members = blocks.getMembers(blockId);
         List<ClassifiedReplica> survivors = cluster.openBlocks().findSurvivingReplicas(blockId, members);
@@ -109,9 +143,10 @@ final class IdleBlockMonitor {
             return OptionalLong.of(MIN_DURATION_NANOS);
         }
         ClientProfile profile = ClientProfile.identifyWriter(lease.getClientName());
-        boolean writerFailed = !finalized && profile.noticesFailedPipeline();
-        if (survivors.size() == 1
-                || writerFailed
+        // Before feature version 5, the block of a healthy Java stream cannot be closed without its lease.
+        boolean mustStayOpen =
+                finalized && profile.usesHadoopLibrary() && !blocks.isAtLeast(FeatureVersion.IDLE_BLOCK_CLOSES);
+        if ((!survivors.isEmpty() && !mustStayOpen)
                 || (lease.getSavedBlockLength() > 0
                         && profile.mayAppendWithoutNewStamp()
                         && cluster.openBlocks().needsRecoveryForReaders(blockId, members))) {

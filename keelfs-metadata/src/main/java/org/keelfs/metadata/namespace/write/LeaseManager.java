@@ -35,6 +35,7 @@ import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.cluster.StorageCluster;
+import org.keelfs.metadata.namespace.proto.AbandonBlockEdit;
 import org.keelfs.metadata.namespace.proto.BeginRecoveryEdit;
 import org.keelfs.metadata.namespace.proto.CloseEdit;
 import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
@@ -157,6 +158,14 @@ public final class LeaseManager {
         return requireLease(user, inode, clientName);
     }
 
+    /** Returns whether the closed last block of {@code file} is that of an unused append. A new block resets the lease's saved length. */
+    boolean hasIdleAppend(int file) {
+        Lease lease = leases.findLease(file);
+        return lease != null
+                && !lease.getRestored()
+                && lease.getSavedBlockLength() == blocks.getLength(blocks.getLastBlock(file));
+    }
+
     /** Fails if {@code file} is open, after starting to take it from a writer that is past the soft limit. */
     void ensureClosed(int file, String clientName) throws ClientException {
         Lease lease = leases.findLease(file);
@@ -261,24 +270,47 @@ public final class LeaseManager {
         idleBlocks.restartTimeouts();
     }
 
-    /** Continues the scan for leases that are past the hard limit, that keep a block from its repair, or whose file only snapshots have. */
+    /** Closes idle blocks, and continues the scan for leases that are past the hard limit, that keep a block from its repair, or whose file only snapshots have. */
     private List<Lease> findExpiredLeases() {
         List<Lease> expiredLeases = new ArrayList<>();
         int remainingCount = Math.min(leases.getLeaseCount(), MAX_LEASES_PER_CHECK);
-        while (remainingCount > 0 && expiredLeases.size() < MAX_RECOVERIES_PER_CHECK) {
+        int closedBlockCount = 0;
+        while (remainingCount > 0 && expiredLeases.size() + closedBlockCount < MAX_RECOVERIES_PER_CHECK) {
             Lease lease = leases.findNextLease(lastCheckedInode);
             lastCheckedInode = lease == null ? 0 : lease.getInode();
             if (lease != null) {
                 remainingCount--;
-                if (!lease.getRecovering()
-                        && (renewals.isPastHardLimit(lease)
-                                || isOnlyInSnapshots(lease.getInode())
-                                || idleBlocks.checkNeedsRecovery(lease))) {
+                if (lease.getRecovering()) {
+                    continue;
+                }
+                if (renewals.isPastHardLimit(lease) || isOnlyInSnapshots(lease.getInode())) {
                     expiredLeases.add(lease);
+                } else if (idleBlocks.checkNeedsRecovery(lease)) {
+                    if (tryCloseIdleBlock(lease)) {
+                        closedBlockCount++;
+                    } else {
+                        expiredLeases.add(lease);
+                    }
                 }
             }
         }
         return expiredLeases;
+    }
+
+    /** Lets repair copy the open block while its stream keeps the lease, if that is possible. */
+    private boolean tryCloseIdleBlock(Lease lease) {
+        int file = lease.getInode();
+        long length =
+                edits.isAtLeast(FeatureVersion.IDLE_BLOCK_CLOSES) && state.isReachable(file) && !lease.getRestored()
+                        ? idleBlocks.findIdleLength(lease, state.getInodes().getBlockSize(file))
+                        : 0;
+        if (length > 0) {
+            LOG.info("Closing block {} for its repair, because its stream is idle", blocks.findOpenBlock(file));
+            edits.appendServerEdit(NamespaceEdit.newBuilder()
+                    .setAbandonBlock(
+                            AbandonBlockEdit.newBuilder().setInode(file).setKeptLength(length)));
+        }
+        return length > 0;
     }
 
     /** Its writer can no longer close such a file, and an open block is not repaired. */

@@ -193,6 +193,7 @@ public final class PipelineCalls {
     public LocatedBlock getAdditionalNodes(Call call, GetAdditionalNodes request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
         leaseManager.requireStreamLease(call.getUser(), file, request.clientName(), request.fileId());
+        reopenIdleBlock(call.getUser(), request.block(), request.clientName());
         Lease lease = requireWriterOfBlock(call.getUser(), request.block().blockId(), request.clientName());
         checkNotFenced(request.block());
         checkIssued(request.block());
@@ -221,9 +222,13 @@ public final class PipelineCalls {
     public LocatedBlock updateBlockForPipeline(Call call, UpdateBlockForPipeline request) throws ClientException {
         Lease lease;
         try {
+            reopenIdleBlock(call.getUser(), request.block(), request.clientName());
             lease = requireWriterOfBlock(call.getUser(), request.block().blockId(), request.clientName());
             checkNotFenced(request.block());
         } catch (ClientException refusal) {
+            if (refusal.getKind() == ErrorKind.RETRIABLE) {
+                throw refusal;
+            }
             return refuseRecovery(request, refusal);
         }
         IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lease.getInode());
@@ -346,6 +351,27 @@ public final class PipelineCalls {
             throw refusal;
         }
         return new LocatedBlock(request.block(), -1, List.of(), BlockTokenSource.NONE);
+    }
+
+    /** Reopens {@code block} if {@link LeaseManager} has closed it under the caller's unused append. */
+    private void reopenIdleBlock(User user, BlockVersion block, String clientName) throws ClientException {
+        long blockId = block.blockId();
+        int file = blocks.findOwner(blockId);
+        if (!tree.isWithin(file, DirectoryTree.ROOT)
+                || blocks.isOpen(blockId)
+                || !blocks.isVersionOf(block, blocks.getLastBlock(file))
+                || !leaseManager.hasIdleAppend(file)
+                || !blocks.canReopenLastBlock(file)) {
+            return;
+        }
+        Lease lease = leaseManager.requireLease(user, file, clientName);
+        quotas.checkFileGrowth(
+                file, Math.max(0, inodes.getBlockSize(file) - blocks.getLength(blockId)) * inodes.getReplication(file));
+        int[] members = locator.getHoldersForChange(blockId, lease.getMinReplicaCount());
+        cluster.openBlocks().recordSessions(members);
+        edits.appendServerEdit(NamespaceEdit.newBuilder()
+                .setIssueGeneration(
+                        IssueGenerationEdit.newBuilder().setInode(file).addAllReopenedMembers(IntList.of(members))));
     }
 
     private Lease requireWriterOfBlock(User user, long blockId, String clientName) throws ClientException {
