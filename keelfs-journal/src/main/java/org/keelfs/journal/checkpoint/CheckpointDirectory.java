@@ -284,7 +284,12 @@ public final class CheckpointDirectory {
         pinnedKeys.values().forEach(usedKeys::addAll);
         for (String key : List.copyOf(storedKeys)) {
             if (!usedKeys.contains(key)) {
-                disk.delete(getChunkFile(key));
+                try {
+                    disk.delete(getChunkFile(key));
+                } catch (IOException e) {
+                    // The next start lists the file again.
+                    LOG.warn("Cannot delete the unused chunk {}: {}", getChunkFile(key), e.toString());
+                }
                 storedKeys.remove(key);
                 damagedKeys.remove(key);
             }

@@ -88,7 +88,11 @@ public final class ChunkCache implements Closeable {
     void retainOnly(Set<String> keys) throws IOException {
         for (String key : disk.list(directory)) {
             if (!keys.contains(key) && ChunkKeys.isKey(key)) {
-                disk.delete(directory.resolve(key));
+                try {
+                    disk.delete(directory.resolve(key));
+                } catch (IOException e) {
+                    LOG.warn("Cannot delete the cached checkpoint chunk {}: {}", directory.resolve(key), e.toString());
+                }
             }
         }
     }

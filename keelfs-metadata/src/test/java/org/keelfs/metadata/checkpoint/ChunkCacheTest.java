@@ -50,6 +50,21 @@ class ChunkCacheTest {
         }
     }
 
+    @Test
+    void skipsAChunkThatItCannotDelete(@TempDir Path dataDirectory) throws IOException {
+        Path cacheDirectory = dataDirectory.resolve("checkpoint-cache");
+        try (ChunkCache cache = new ChunkCache(new LocalDisk(), dataDirectory)) {
+            Path undeletable = cacheDirectory.resolve(writeChunk(cache, 1, false));
+            Files.delete(undeletable);
+            Files.createDirectories(undeletable.resolve("child"));
+            Path other = cacheDirectory.resolve(writeChunk(cache, 2, false));
+
+            cache.retainOnly(Set.of());
+
+            assertThat(other).doesNotExist();
+        }
+    }
+
     private static String writeChunk(ChunkCache cache, int tableIndex, boolean compressed) throws IOException {
         ByteBuffer contents = ByteBuffer.allocate(8);
         String key = ChunkKeys.computeKey(tableIndex, compressed, contents);
