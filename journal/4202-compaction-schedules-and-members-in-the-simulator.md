@@ -19,3 +19,12 @@ A simulated writer's bytes are a function of its block, so a copy does not hold 
 | A call took effect twice | The smallest retry cache had four eviction marks, and the gateways made seven clients. Their calls have no request hash, so the filter of evicted clients does not cover them. | Seeds with compactions have at least eight marks. |
 | A snapshot changed | A postponed compaction changes the hidden S3 attribute in place, by design. No call reads it in a snapshot. | The copy omits that attribute. |
 | A needless copy | `RepairChecker` counted a copy as running, 8 s after its target had lost power. The server had an unknown outcome, which it does not journal. | A copy ends with the process that received its order. |
+| A storage node never found the servers | It was cut off while they were replaced. The simulated operator had updated its file, but not restarted it. | The operator goes by the file that the process has read. |
+| A journal node never caught up | It was stopped before it learned of any commit, and both of its peers were replaced. A formatted node takes the members from no server, by design. | The runbook now names this case, and the operator gives it the current file. |
+
+## Planted bugs
+
+Seven new ones are caught. "A schedule repeats a period" needed 43 seeds, and the others at most 4.
+
+"A compaction undoes a change of its object" was missed in 200 seeds at first, for two reasons. The other client's change seldom fell between a copy and its commit, so half of the
+jobs now make such a call themselves. And the simulator's tables of 64 KiB refused the compaction of every truncated file, for lack of space for attributes, so these seeds have 256 KiB.

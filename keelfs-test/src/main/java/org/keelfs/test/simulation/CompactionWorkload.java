@@ -32,6 +32,7 @@ final class CompactionWorkload {
     private final OperatorActions operator;
     private final RandomGenerator random;
     private int nameCount;
+    private boolean disturbsJobs = true;
 
     CompactionWorkload(SimulatedCluster cluster, ReferenceState reference, DiskChecker disks) {
         this.cluster = cluster;
@@ -62,6 +63,10 @@ final class CompactionWorkload {
     CompletableFuture<?> runGatewayOperation(ClusterClient client) {
         return client.call(new ClientRequest.FindCompaction())
                 .thenCompose(job -> job.hasObject() ? compactObject(client, job) : DONE);
+    }
+
+    void stopDisturbingJobs() {
+        disturbsJobs = false;
     }
 
     /** Uploads an object that is due for its compaction. */
@@ -139,6 +144,7 @@ final class CompactionWorkload {
                 .thenCompose(_ -> createCopy(client, job))
                 .thenCompose(copy -> Futures.catchRefusal(
                         copyBytes(client, job, copy)
+                                .thenCompose(_ -> Futures.awaitSuccess(disturbJob(client, fileId)))
                                 .thenCompose(_ -> client.call(
                                         new ClientRequest.CommitCompaction(CommitCompactionRequest.newBuilder()
                                                 .setFileId(fileId)
@@ -149,6 +155,17 @@ final class CompactionWorkload {
                                                 .build()))),
                         // A gateway that has died leaves its copy.
                         _ -> random.nextBoolean() ? DONE : deleteFile(client, "/.reserved/.inodes/" + copy.fileId())));
+    }
+
+    /** The other client's calls seldom fall between a copy and its commit, so half of the jobs make such a call themselves. */
+    private CompletableFuture<?> disturbJob(ClusterClient client, long fileId) {
+        String path = "/.reserved/.inodes/" + fileId;
+        return switch (disturbsJobs ? random.nextInt(6) : -1) {
+            case 0 -> replaceLastBytes(client, path);
+            case 1 -> openFile(client, path);
+            case 2 -> client.call(new ClientRequest.Append(path, createClientName(), false));
+            default -> DONE;
+        };
     }
 
     private CompletableFuture<BlockWriter.Session> createCopy(ClusterClient client, CompactionJob job) {

@@ -11,6 +11,7 @@ import org.keelfs.core.member.MemberKind;
 import org.keelfs.core.member.MemberList;
 import org.keelfs.core.member.Members;
 import org.keelfs.journal.client.MemberStatus;
+import org.keelfs.journal.node.JournalNode;
 import org.keelfs.metadata.admin.proto.MemberRequest;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.sim.SimulatedNode;
@@ -81,10 +82,12 @@ final class MemberWorkload {
     void replaceUselessFiles() {
         Members members = committedMembers.get();
         for (SimulatedNode machine : cluster.machines) {
-            Members listed = Members.ofConfiguration(cluster.getConfiguration(machine));
+            Members listed = Members.ofConfiguration(cluster.getStartConfiguration(machine));
             boolean findsCluster = Stream.of(MemberKind.values())
-                    .allMatch(kind ->
-                            members.getList(kind).getVoterIndexes().stream().anyMatch(listed.getList(kind)::contains));
+                    .allMatch(kind -> members.getList(kind).getVoterIndexes().stream()
+                            .filter(index ->
+                                    cluster.getMachines(kind).get(index) != machine || !isNewlyFormatted(machine))
+                            .anyMatch(listed.getList(kind)::contains));
             if (findsCluster || cluster.disabledMachines.contains(machine)) {
                 continue;
             }
@@ -97,6 +100,12 @@ final class MemberWorkload {
                 cluster.disableNode(machine);
             }
         }
+    }
+
+    /** Such a journal node learns the members only from its peers, because a server may belong to an earlier file system. */
+    private boolean isNewlyFormatted(SimulatedNode machine) {
+        JournalNode node = cluster.findJournalNode(machine);
+        return node != null && node.getStatus().voting() && node.getStatus().committedTransactionId() == 0;
     }
 
     /** Updates the file of a member or a storage node, and stops each removed member once its command has succeeded. */

@@ -41,7 +41,10 @@ final class ReferenceState {
     ReferenceState(SimulatedCluster cluster, List<String> paths) {
         NodeRuntime runtime = cluster.clientMachine.getRuntime();
         state = MetadataState.createEmpty(
-                cluster.configuration, runtime.getClock(), runtime.getEventLoop("reference"), new SmallTableMemory());
+                cluster.configuration,
+                runtime.getClock(),
+                runtime.getEventLoop("reference"),
+                new SmallTableMemory(cluster.maxTableBytes));
         snapshots = new SnapshotChecker(state, this::getFacts);
         compactions = new CompactionChecker(cluster, state.namespace());
         paths.forEach(path -> viewsByPath.put(path, new ArrayList<>(List.of(new FileView(0, 0, false, List.of())))));

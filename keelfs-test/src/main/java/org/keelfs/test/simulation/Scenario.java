@@ -91,6 +91,10 @@ public final class Scenario implements SeededScenario {
         random = simulation.createRandom();
         profile = Profile.values()[random.nextInt(Profile.values().length)];
         cluster = SimulatedCluster.createRandom(simulation, syncOnFlush, extensions);
+        if (extensions.contains(Extension.COMPACTIONS)) {
+            // A smaller table of attributes refuses the compaction of every file that has been truncated.
+            cluster.maxTableBytes = 4 * SmallTableMemory.DEFAULT_TABLE_BYTES;
+        }
         reference = new ReferenceState(cluster, Workload.PATHS);
         log = new CommittedLog(cluster, this::applyRecord);
         disks = new DiskChecker(cluster, reference);
@@ -240,6 +244,7 @@ public final class Scenario implements SeededScenario {
             return;
         }
         ClusterClient client = workload.createClient();
+        compactions.stopDisturbingJobs();
         int oldCount = reference.compactions.getCompactionCount();
         awaitSuccess("an upload", () -> compactions.uploadObject(client));
         awaitSuccess(

@@ -87,6 +87,7 @@ final class SimulatedCluster {
     private final Map<SimulatedNode, MetadataServer> servers = new HashMap<>();
     private final Map<SimulatedNode, StorageProcess> storageProcesses = new HashMap<>();
     private final Map<SimulatedNode, Configuration> updatedConfigurations = new HashMap<>();
+    private final Map<SimulatedNode, Configuration> startConfigurations = new HashMap<>();
     private final Map<SimulatedNode, String> rackOverrides = new HashMap<>();
     private final Map<Map.Entry<SimulatedNode, Path>, String> volumeIds = new HashMap<>();
 
@@ -274,7 +275,13 @@ final class SimulatedCluster {
                 : configuration;
     }
 
+    /** Returns the file that the machine's last process has read. */
+    Configuration getStartConfiguration(SimulatedNode machine) {
+        return startConfigurations.getOrDefault(machine, getConfiguration(machine));
+    }
+
     private void startProgram(SimulatedNode machine, NodeRuntime runtime) throws IOException {
+        startConfigurations.put(machine, getConfiguration(machine));
         if (journalMachines.contains(machine)) {
             journalNodes.put(
                     machine,
