@@ -312,13 +312,13 @@ final class NodeReportStream implements SweepScheduler.Participant {
                 releaseAcknowledgement();
                 VolumeDigest digest = message.getFullReportEnd().getDigest();
                 if (!getVolume(digest.getVolumeId()).endFullReport(digest)) {
-                    handleDigestMismatch(digest);
+                    requestFullReport(getVolume(digest.getVolumeId()));
                 }
             }
             case DIGEST_CHECK -> {
                 VolumeReport volume = findVolume(message.getDigestCheck().getVolumeId());
                 if (volume != null && !volume.checkDigest(message.getDigestCheck())) {
-                    handleDigestMismatch(message.getDigestCheck());
+                    requestFullReport(volume);
                 }
             }
             case VOLUME_FAILURE -> {
@@ -415,14 +415,6 @@ final class NodeReportStream implements SweepScheduler.Participant {
         if (node != null && source != null) {
             context.applyLoop().execute(() -> context.validator().recheckReplicas(node.index(), request, source));
         }
-    }
-
-    private void handleDigestMismatch(VolumeDigest digest) {
-        LOGGER.warn(
-                "The digest of volume {} on {} does not match; requesting a full report",
-                digest.getVolumeId(),
-                nodeName);
-        requestFullReport(getVolume(digest.getVolumeId()));
     }
 
     private void requestFullReport(VolumeReport volume) {

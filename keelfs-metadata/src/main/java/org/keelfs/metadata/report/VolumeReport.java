@@ -18,9 +18,13 @@ import org.keelfs.metadata.block.BufferedChunk;
 import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the replica map equal to one volume's inventory. Used on its node's serial executor only. */
 final class VolumeReport {
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(VolumeReport.class);
 
     private enum Phase {
         /** The map may differ from the inventory, until a full report arrives. */
@@ -134,6 +138,7 @@ final class VolumeReport {
         }
         boolean needsSweep = fullReport.needsSweep(mappedDigest.getReplicaCount());
         if (!fullReport.matches(digest) || (needsSweep && !fullReport.isSweepable())) {
+            logMismatch(fullReport.matches(digest) ? "the map after its full report" : "its received full report", digest);
             expectsSweep = true;
             invalidate();
             return false;
@@ -150,6 +155,7 @@ final class VolumeReport {
     boolean checkDigest(VolumeDigest digest) {
         boolean consistent = phase != Phase.COMPLETE || mappedDigest.matches(digest);
         if (!consistent) {
+            logMismatch("the map in a periodic check", digest);
             expectsSweep = true;
             invalidate();
         }
@@ -189,6 +195,16 @@ final class VolumeReport {
         if (phase != Phase.PURGING) {
             enterPhase(Phase.INCOMPLETE, null);
         }
+    }
+
+    private void logMismatch(String comparedState, VolumeDigest digest) {
+        LOGGER.warn(
+                "The digest of volume {} on {} does not match {}; requesting a full report. The digest has {} replicas, and the map {}.",
+                volumeId,
+                context.roster().getNode(context.roster().getNodeIndexOfVolume(volumeIndex)).name(),
+                comparedState,
+                digest.getReplicaCount(),
+                mappedDigest.getReplicaCount());
     }
 
     private void startSweep(Phase sweepPhase, FullBlockReport marks) {
