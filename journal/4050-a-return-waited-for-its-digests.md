@@ -29,4 +29,4 @@ Before finalization, trims still wait for the count, and a restart during it can
 
 **Changed check.** The simulator no longer requires a digest to name a marked volume. Its check of each copy against the disks is unchanged, and now covers such a volume.
 
-**Test.** `SlowReturnTest`.
+**Test.** `SlowReturnTest`. The benchmark passed once with 4 million blocks on 200 nodes and 4 cores: the count took 43 s, across the restart, and 208,173 replicas had been trimmed by the end of the run, with no copy. It was not run again at full scale.

@@ -16,4 +16,4 @@ That matches the benchmark's counts. Its logs are gone, so the cause of that run
 
 **Cost.** In those two cases a new block waits for up to 2 s. One rack that loses its heartbeat connections too looks dead, so its short absence still causes rack moves.
 
-**Test.** Four cases of `NeedlessCopyTest`.
+**Test.** Four cases of `NeedlessCopyTest`. The tester's script then ordered nothing in three runs.
