@@ -138,7 +138,8 @@ final class VolumeReport {
         }
         boolean needsSweep = fullReport.needsSweep(mappedDigest.getReplicaCount());
         if (!fullReport.matches(digest) || (needsSweep && !fullReport.isSweepable())) {
-            logMismatch(fullReport.matches(digest) ? "the map after its full report" : "its received full report", digest);
+            logMismatch(
+                    fullReport.matches(digest) ? "the map after its full report" : "its received full report", digest);
             expectsSweep = true;
             invalidate();
             return false;
@@ -201,7 +202,9 @@ final class VolumeReport {
         LOGGER.warn(
                 "The digest of volume {} on {} does not match {}; requesting a full report. The digest has {} replicas, and the map {}.",
                 volumeId,
-                context.roster().getNode(context.roster().getNodeIndexOfVolume(volumeIndex)).name(),
+                context.roster()
+                        .getNode(context.roster().getNodeIndexOfVolume(volumeIndex))
+                        .name(),
                 comparedState,
                 digest.getReplicaCount(),
                 mappedDigest.getReplicaCount());

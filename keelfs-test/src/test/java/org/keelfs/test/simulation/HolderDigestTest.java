@@ -29,7 +29,6 @@ import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.AppendResult;
-import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.block.HolderDigest;
 import org.keelfs.metadata.block.ReplicaLocations;
@@ -37,7 +36,6 @@ import org.keelfs.metadata.membership.Roster;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.Replica;
-import org.keelfs.storage.replica.ReplicaWriter;
 
 /** Beside unreported nodes, repair makes exactly the copies that the disks lack (P3, P5). */
 class HolderDigestTest {
@@ -343,17 +341,7 @@ class HolderDigestTest {
         cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(2));
         cluster.getStorageNode(2).crash();
         restartServers(cluster);
-        AppendResult append = cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
-        long stamp = append.lastBlock().block().generation();
-        for (SimulatedNode member : cluster.findHolders(blockId)) {
-            try (ReplicaWriter writer =
-                    cluster.getStore(member).resumeReplica(blockId, stamp, stamp, BLOCK_LENGTH, BLOCK_LENGTH)) {
-                ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
-                writer.finalizeReplica();
-            }
-        }
-        cluster.call(new ClientRequest.Complete(
-                "/file", append.status().fileId(), GO_CLIENT, new BlockVersion(blockId, stamp, 2 * BLOCK_LENGTH)));
+        cluster.appendWithoutNewStamp("/file", blockId);
         cluster.runSeconds(5);
         cluster.assertOrderCounts(1, 0);
 

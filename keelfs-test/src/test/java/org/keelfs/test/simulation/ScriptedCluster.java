@@ -30,6 +30,7 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StatusRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
@@ -269,6 +270,21 @@ final class ScriptedCluster {
     long writeFile(String path, int replication, int... nodeIndexes) throws IOException {
         OpenFile file = createFile(path, replication, nodeIndexes);
         return finishFile(file, file.members(), BLOCK_LENGTH);
+    }
+
+    /** Doubles the block's length on its running holders, as Go does. */
+    void appendWithoutNewStamp(String path, long blockId) throws IOException {
+        AppendResult append = call(new ClientRequest.Append(path, "go-hdfs-1", false));
+        long stamp = append.lastBlock().block().generation();
+        for (SimulatedNode member : findHolders(blockId)) {
+            try (ReplicaWriter writer =
+                    getStore(member).resumeReplica(blockId, stamp, stamp, BLOCK_LENGTH, BLOCK_LENGTH)) {
+                writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
+                writer.finalizeReplica();
+            }
+        }
+        call(new ClientRequest.Complete(
+                path, append.status().fileId(), "go-hdfs-1", new BlockVersion(blockId, stamp, 2 * BLOCK_LENGTH)));
     }
 
     /** Returns the running storage nodes that have a replica of the block, in any state. */

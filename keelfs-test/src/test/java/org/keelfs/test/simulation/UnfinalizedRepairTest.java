@@ -13,8 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
-import org.keelfs.metadata.api.AppendResult;
-import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
@@ -155,7 +153,7 @@ class UnfinalizedRepairTest {
         SimulatedNode emptyMember = cluster.getStorageNode(2);
         emptyMember.crash();
         long blockId = cluster.finishFile(file, cluster.nodes.storageMachines.subList(0, 2), BLOCK_LENGTH);
-        appendWithoutNewStamp(blockId);
+        cluster.appendWithoutNewStamp("/file", blockId);
         cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
         if (isMemberLost) {
             cluster.killAndDeclareLost(emptyMember);
@@ -196,20 +194,6 @@ class UnfinalizedRepairTest {
         cluster.restartServers();
 
         assertThat(getReplicaBound(blockId)).isEqualTo(BlockTable.ALL_NODES_BOUND);
-    }
-
-    private void appendWithoutNewStamp(long blockId) throws IOException {
-        AppendResult append = cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false));
-        long stamp = append.lastBlock().block().generation();
-        for (SimulatedNode member : cluster.findHolders(blockId)) {
-            try (ReplicaWriter writer =
-                    cluster.getStore(member).resumeReplica(blockId, stamp, stamp, BLOCK_LENGTH, BLOCK_LENGTH)) {
-                ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
-                writer.finalizeReplica();
-            }
-        }
-        cluster.call(new ClientRequest.Complete(
-                "/file", append.status().fileId(), "go-hdfs-1", new BlockVersion(blockId, stamp, 2 * BLOCK_LENGTH)));
     }
 
     private int getReplicaBound(long blockId) {
