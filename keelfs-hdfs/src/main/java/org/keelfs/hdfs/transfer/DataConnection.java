@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.time.Duration;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ClientOperationHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ClientReadStatusProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpBlockChecksumProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
@@ -14,6 +15,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProt
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.keelfs.core.runtime.StallScope;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.storage.replica.ReplicaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +56,7 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
         switch (operation) {
             case WireFormat.READ_BLOCK -> {
                 OpReadBlockProto request = readRequest(OpReadBlockProto.parser());
-                try (var _ = context.reads().awaitPermit(socket)) {
+                try (var _ = context.reads().awaitPermit(socket, getClientKey(request.getHeader()))) {
                     BlockRead.serveRequest(context, socket, disk, request);
                 }
                 socket.readMessage(ClientReadStatusProto.parser());
@@ -76,7 +78,7 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
                 PeerMonitor.serveProbe(socket, context.disks().getPeakWaitMillis());
             case WireFormat.BLOCK_CHECKSUM -> {
                 OpBlockChecksumProto request = readRequest(OpBlockChecksumProto.parser());
-                try (var _ = context.reads().awaitPermit(socket)) {
+                try (var _ = context.reads().awaitPermit(socket, peer.getHostString())) {
                     BlockChecksum.serveRequest(context, socket, request);
                 }
             }
@@ -95,12 +97,20 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
     }
 
     private RequestLimiter.Permit acquireWritePermit(PipelineClient client) throws IOException {
+        String clientKey = getClientKey(client.request().getHeader());
         if (client.isRecovering()) {
-            return context.writes().takePermit();
+            return context.writes().takePermit(clientKey);
         }
         return client.request().hasSource()
-                ? context.writes().tryPermit(socket)
-                : context.writes().awaitPermit(socket);
+                ? context.writes().tryPermit(socket, clientKey)
+                : context.writes().awaitPermit(socket, clientKey);
+    }
+
+    /** A node knows no users, so it counts requests by client. hdfs-native has a new name for each connection, and counts by address. */
+    private String getClientKey(ClientOperationHeaderProto header) {
+        return ClientProfile.identifyDataClient(header.getClientName()) == ClientProfile.RUST
+                ? peer.getHostString()
+                : header.getClientName();
     }
 
     private Closeable trackTransfer() {

@@ -21,14 +21,14 @@ public record TransferSettings(
             1,
             65_536,
             "The reads that a storage node serves at once. At this limit it gets new blocks and reads last, and"
-                    + " further reads wait for up to transfer.pipeline-timeout.");
+                    + " further reads wait for up to transfer.pipeline-timeout. Clients with few of them may use an eighth more.");
     public static final ConfigKey<Integer> MAX_PIPELINES = ConfigKey.ofInt(
             "transfer.max-pipelines",
             4096,
             1,
             65_536,
             "The blocks that a storage node writes at once, idle ones included. At this limit it gets new blocks and reads last, and"
-                    + " further blocks wait for up to transfer.pipeline-timeout.");
+                    + " further blocks wait for up to transfer.pipeline-timeout. Clients with few of them may use an eighth more.");
     public static final ConfigKey<Long> MAX_PACKET_BYTES = ConfigKey.ofBytes(
             "transfer.max-packet-size",
             "16MiB",
