@@ -41,17 +41,15 @@ import org.slf4j.LoggerFactory;
 public final class GatewayServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
 
-    /** The limit for reads, and that for changes until their user is known. A read fetches a block list of up to 5 MB. */
+    /** The limit for reads, and those for changes and long polls until their user is known. A read fetches a block list of up to 5 MB. */
     private static final int MAX_REQUEST_COUNT = 250;
 
-    private static final int MAX_LONG_POLL_COUNT = 1000;
-
     /** Includes Jetty's acceptors and selectors. */
-    private static final int MAX_THREAD_COUNT = 2 * MAX_REQUEST_COUNT
-            + MAX_LONG_POLL_COUNT
+    private static final int MAX_THREAD_COUNT = 3 * MAX_REQUEST_COUNT
+            + ChangeBudget.MAX_LONG_POLL_COUNT
             + DownloadBudget.MAX_DOWNLOAD_COUNT
             + ChangeBudget.MAX_RUNNING_COUNT
-            + ChangeBudget.MAX_WAITING_COUNT
+            + 2 * ChangeBudget.MAX_WAITING_COUNT
             + 100;
 
     private static final int MAX_CONNECTION_COUNT = 10_000;
@@ -96,7 +94,7 @@ public final class GatewayServer implements AutoCloseable {
         login = GatewayLogin.logIn(configuration, clientConfiguration);
         UserFileSystems fileSystems = new UserFileSystems(clientConfiguration, login, System::nanoTime);
         Handler monitoring = new MonitoringHandler(
-                new RequestLimits(handlerFactory.apply(guard, fileSystems), MAX_REQUEST_COUNT, MAX_LONG_POLL_COUNT),
+                new RequestLimits(handlerFactory.apply(guard, fileSystems), MAX_REQUEST_COUNT),
                 guard,
                 new ClusterProbe(() -> fileSystems.getOwnClient().sharedFileSystem()),
                 SecuritySettings.isSecure(configuration));

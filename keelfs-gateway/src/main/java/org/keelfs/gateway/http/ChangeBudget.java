@@ -9,16 +9,23 @@ import java.util.Map;
 import org.apache.hadoop.ipc.RetriableException;
 
 /**
- * Bounds the changes in progress and those that wait, and leaves a part of both to other users. An upload lasts for as long as its client
- * keeps it open, and buffers up to 7 MB. Thread-safe.
+ * Bounds the changes, or the polls of the change feed, that are in progress and those that wait, and leaves a part of both to other users.
+ * Thread-safe.
  */
 public final class ChangeBudget {
+    /** An upload lasts for as long as its client keeps it open, and buffers up to 7 MB. */
     public static final int MAX_RUNNING_COUNT = 512;
+
+    /** One user's share of it is 1,000. */
+    public static final int MAX_LONG_POLL_COUNT = 1333;
+
     public static final int MAX_WAITING_COUNT = 4096;
 
     /** A user may hold this multiple of the slots that remain free. */
     private static final int SHARE_FACTOR = 3;
 
+    private final String kind;
+    private final int maxRunningCount;
     private final Duration waitTimeout;
     private final Monitor monitor = new Monitor(/* fair= */ true);
     private final Map<String, Monitor.Guard> guardsByUser = new HashMap<>();
@@ -27,7 +34,18 @@ public final class ChangeBudget {
 
     /** The wait has a timeout, because a client may keep its other uploads open until this one starts. */
     ChangeBudget(Duration waitTimeout) {
+        this("uploads and other changes", MAX_RUNNING_COUNT, waitTimeout);
+    }
+
+    private ChangeBudget(String kind, int maxRunningCount, Duration waitTimeout) {
+        this.kind = kind;
+        this.maxRunningCount = maxRunningCount;
         this.waitTimeout = waitTimeout;
+    }
+
+    /** The wait's timeout exceeds that of any poll, so that a poll outlasts those ahead of it. */
+    static ChangeBudget createForLongPolls() {
+        return new ChangeBudget("long polls", MAX_LONG_POLL_COUNT, Duration.ofMinutes(10));
     }
 
     /** Waits for a slot, and returns the action that frees it. */
@@ -35,8 +53,8 @@ public final class ChangeBudget {
         monitor.enter();
         try {
             if (!hasShare(waitingUsers, user, MAX_WAITING_COUNT) || !awaitShare(user)) {
-                throw new RetriableException("Too many uploads and other changes are open: user " + user + " has "
-                        + runningUsers.count(user) + " of this gateway's " + MAX_RUNNING_COUNT + ", and "
+                throw new RetriableException("Too many " + kind + " are open: user " + user + " has "
+                        + runningUsers.count(user) + " of this gateway's " + maxRunningCount + ", and "
                         + waitingUsers.count(user) + " more wait");
             }
             runningUsers.add(user);
@@ -58,7 +76,7 @@ public final class ChangeBudget {
     /** A user's changes share one guard, so that a release evaluates one condition for each user, and wakes the oldest change. */
     private boolean awaitShare(String user) {
         Monitor.Guard guard = guardsByUser.computeIfAbsent(
-                user, _ -> monitor.newGuard(() -> hasShare(runningUsers, user, MAX_RUNNING_COUNT)));
+                user, _ -> monitor.newGuard(() -> hasShare(runningUsers, user, maxRunningCount)));
         waitingUsers.add(user);
         try {
             return monitor.waitForUninterruptibly(guard, waitTimeout);

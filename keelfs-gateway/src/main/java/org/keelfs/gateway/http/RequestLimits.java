@@ -19,11 +19,11 @@ public final class RequestLimits extends Handler.Wrapper {
     /** What a request holds. Used by that request's thread. */
     private static final class Permit {
         final DownloadBudget downloads;
-        final ChangeBudget changes;
+        final ChangeBudget slots;
         Runnable release;
 
-        Permit(DownloadBudget downloads, ChangeBudget changes, Runnable release) {
-            this.changes = changes;
+        Permit(DownloadBudget downloads, ChangeBudget slots, Runnable release) {
+            this.slots = slots;
             this.downloads = downloads;
             this.release = release;
         }
@@ -35,13 +35,14 @@ public final class RequestLimits extends Handler.Wrapper {
     private final PermitQueue longPolls;
     private final DownloadBudget downloads = new DownloadBudget();
     private final ChangeBudget runningChanges = new ChangeBudget(Duration.ofSeconds(30));
+    private final ChangeBudget runningLongPolls = ChangeBudget.createForLongPolls();
 
-    public RequestLimits(FrontEndHandler frontEnd, int maxRequestCount, int maxLongPollCount) {
+    public RequestLimits(FrontEndHandler frontEnd, int maxRequestCount) {
         super(frontEnd);
         this.frontEnd = frontEnd;
         reads = new PermitQueue("reads", maxRequestCount);
         changes = new PermitQueue("changes", maxRequestCount);
-        longPolls = new PermitQueue("long polls", maxLongPollCount);
+        longPolls = new PermitQueue("long polls", maxRequestCount);
     }
 
     public static boolean isRead(Request request) {
@@ -59,13 +60,13 @@ public final class RequestLimits extends Handler.Wrapper {
         permit.release = release;
     }
 
-    /** Exchanges the permit of {@code request}, which covers its authentication, for a slot of the {@link ChangeBudget}. */
+    /** Exchanges the permit of a change or a long poll, which covers its authentication, for a slot of its {@link ChangeBudget}. */
     public static void startChange(Request request, String user) throws RetriableException {
         Permit permit = (Permit) request.getAttribute(PERMIT_ATTRIBUTE);
         Runnable release = permit.release;
         permit.release = () -> {};
         release.run();
-        permit.release = permit.changes.acquireSlot(user);
+        permit.release = permit.slots.acquireSlot(user);
     }
 
     @Override
@@ -94,7 +95,8 @@ public final class RequestLimits extends Handler.Wrapper {
     }
 
     private void runRequest(PermitQueue queue, Request request, Response response, Callback callback) {
-        Permit permit = new Permit(downloads, runningChanges, queue::releasePermit);
+        Permit permit =
+                new Permit(downloads, queue == longPolls ? runningLongPolls : runningChanges, queue::releasePermit);
         try {
             request.setAttribute(PERMIT_ATTRIBUTE, permit);
             var _ = frontEnd.handle(request, response, callback);

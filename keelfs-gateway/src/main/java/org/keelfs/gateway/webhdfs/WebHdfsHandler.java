@@ -66,7 +66,7 @@ public final class WebHdfsHandler extends FrontEndHandler {
         }
         Path path = WebHdfsOperations.parsePath(Objects.requireNonNullElse(target.group(2), "/"));
         boolean isRead = RequestLimits.isRead(request);
-        if (!isRead) {
+        if (!isRead || isLongPoll(request)) {
             RequestLimits.startChange(request, user.name());
         }
         UserFileSystems.UserClient client =

@@ -263,7 +263,9 @@ public final class DataTransferServer implements Closeable {
             boolean trusted = context.trustedNetworks().contains(peer);
             if (!trusted
                     || sockets.size()
-                            >= context.reads().getCapacity() + context.writes().getCapacity() + MAX_EXTRA_CONNECTION_COUNT) {
+                            >= context.reads().getCapacity()
+                                    + context.writes().getCapacity()
+                                    + MAX_EXTRA_CONNECTION_COUNT) {
                 String keyName = (trusted ? TransferSettings.MAX_CONNECTIONS : RpcSettings.TRUSTED_NETWORKS).name();
                 LOG.warn("Refused a data connection from {} because of {}", peer, keyName);
                 accepted.close();

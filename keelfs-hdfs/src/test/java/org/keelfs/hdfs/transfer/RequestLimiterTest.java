@@ -63,7 +63,8 @@ final class RequestLimiterTest extends DataTransferTestBase {
                 .setSource(describeNode(addresses.get(1)));
         var header = request.getHeaderBuilder().setClientName(clientName).getBaseHeaderBuilder();
         header.getBlockBuilder().setBlockId(BLOCK_ID + blockIndex);
-        header.getTokenBuilder().setIdentifier(ByteString.copyFrom(tokens.issueWriteToken(BLOCK_ID + blockIndex, 5, 2, null)));
+        header.getTokenBuilder()
+                .setIdentifier(ByteString.copyFrom(tokens.issueWriteToken(BLOCK_ID + blockIndex, 5, 2, null)));
         return connect(0).sendRequest(WireFormat.WRITE_BLOCK, request.build());
     }
 }

@@ -196,12 +196,16 @@ class ChangeFeedIT {
                                 .join())
                         .getAsJsonArray("events"))
                 .isEmpty();
-        // More than the gateway's permits for reads.
-        List<CompletableFuture<HttpResponse<String>>> polls = IntStream.range(0, 260)
+        // More than the gateway's permits for reads, and than one user's polls.
+        List<CompletableFuture<HttpResponse<String>>> polls = IntStream.range(0, 1010)
                 .mapToObj(_ -> sendRequest("/changes/polled?timeout=300&from=" + position))
                 .toList();
         fileSystem.mkdirs(new Path("/polled/private/secret"));
         assertThat(sendRequest("/webhdfs/v1/polled?op=LISTSTATUS").join().statusCode())
+                .isEqualTo(200);
+        assertThat(sendRequest("/changes/polled?user.name=bob&timeout=1&from=" + position)
+                        .join()
+                        .statusCode())
                 .isEqualTo(200);
         assertThat(polls).noneMatch(CompletableFuture::isDone);
 
