@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * lacks are <b>excluded</b>, and its other nodes are <b>missing</b>. One thread reuses an instance, without allocating.
  */
 public final class HolderDecoder {
-    private static final int MAX_EXCLUDED_COUNT = 3;
-
     /** The two sums determine this many missing nodes. Further ones are searched for. */
     public static final int SOLVED_COUNT = 2;
 
@@ -35,6 +33,7 @@ public final class HolderDecoder {
     private int nodeCount;
     private int missingCount;
     private int matchCount;
+    private boolean doubtsEveryPair;
 
     /** Whether the match is a pair with a node that is no candidate. Three missing candidates yield one in 200 cases. */
     private boolean isMatchDoubtful;
@@ -45,7 +44,7 @@ public final class HolderDecoder {
      *
      * @param newKnownNodes distinct nodes that probably belong to the set
      * @param newCandidates the nodes that are tried if more than two are missing
-     * @param mayLackKnownNodes whether the set is as likely to lack known nodes, so that a match does not end the search
+     * @param mayLackKnownNodes whether the set is as likely to lack known nodes, so that a match with two missing nodes does not end the search
      * @param rosterNodeCount an upper bound on the node indexes
      */
     public @Nullable IntList decodeDigest(
@@ -63,14 +62,14 @@ public final class HolderDecoder {
         }
         knownNodes = newKnownNodes;
         candidates = newCandidates;
+        doubtsEveryPair = mayLackKnownNodes;
         nodeCount = Math.min(rosterNodeCount, HolderDigest.MAX_NODE_COUNT);
         holders.clear();
         int sum = HolderDigest.getSum(digest) - HolderDigest.getSum(knownDigest);
         int squareSum = HolderDigest.getSquareSum(digest) - HolderDigest.getSquareSum(knownDigest);
         int countDifference = HolderDigest.getCount(digest) - knownNodes.size();
         for (int excludedCount = Math.max(0, -countDifference);
-                excludedCount <= Math.min(MAX_EXCLUDED_COUNT, knownNodes.size())
-                        && (matchCount == 0 || isMatchDoubtful || mayLackKnownNodes);
+                excludedCount <= knownNodes.size() && (matchCount == 0 || isMatchDoubtful);
                 excludedCount++) {
             missingCount = countDifference + excludedCount;
             if (!isSearchable(excludedCount)) {
@@ -107,7 +106,7 @@ public final class HolderDecoder {
             findMissingNodes(0, Math.floorMod(sum, PRIME), Math.floorMod(squareSum, PRIME));
             return;
         }
-        for (int position = firstPosition; position < knownNodes.size(); position++) {
+        for (int position = firstPosition; position <= knownNodes.size() - remainingCount; position++) {
             int element = HolderDigest.getElement(knownNodes.getInt(position));
             excludedNodes.add(knownNodes.getInt(position));
             excludeNodes(position + 1, remainingCount - 1, sum + element, squareSum + element * element);
@@ -162,7 +161,8 @@ public final class HolderDecoder {
     private void recordMatch() {
         matchCount++;
         isMatchDoubtful = missingCount == SOLVED_COUNT
-                && !(candidates.get(missingNodes.getInt(0)) && candidates.get(missingNodes.getInt(1)));
+                && (doubtsEveryPair
+                        || !(candidates.get(missingNodes.getInt(0)) && candidates.get(missingNodes.getInt(1))));
         holders.addAllAbsent(missingNodes);
         for (int position = 0; position < knownNodes.size(); position++) {
             if (!excludedNodes.contains(knownNodes.getInt(position))) {
