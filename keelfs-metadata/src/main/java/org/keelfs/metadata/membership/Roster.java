@@ -1,5 +1,6 @@
 package org.keelfs.metadata.membership;
 
+import java.util.BitSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -37,6 +38,9 @@ import org.keelfs.metadata.table.UndoLog;
 public final class Roster implements DurableState {
     private final Map<String, Integer> nodeIndexesByName = new ConcurrentHashMap<>();
     private final Map<String, Integer> rackIndexesByName = new HashMap<>();
+    @SuppressWarnings("ArrayRecordComponent") // Compared by identity.
+    private record PresentVolumes(RosterVolume[] source, BitSet indexes) {}
+
     private final List<RosterListener> listeners = new CopyOnWriteArrayList<>();
 
     /** Pins that only this copy of the roster has, because a feature version below 3 cannot store one. */
@@ -47,6 +51,9 @@ public final class Roster implements DurableState {
 
     /** Repeats a field of {@code volumes} compactly, because every located block looks it up. */
     private volatile int[] nodeIndexesByVolume = {};
+
+    /** The same for the presence, which repair looks up for every replica. It is computed on demand. */
+    private volatile PresentVolumes presentVolumes = new PresentVolumes(volumes, new BitSet());
 
     private volatile int rackCount;
     private volatile long namespaceId;
@@ -113,6 +120,20 @@ public final class Roster implements DurableState {
 
     public RosterVolume getVolume(int volumeIndex) {
         return volumes[volumeIndex];
+    }
+
+    /** Returns whether the volume's presence is {@code PRESENT}, without the cache miss of {@link #getVolume}. */
+    public boolean isVolumePresent(int volumeIndex) {
+        RosterVolume[] currentVolumes = volumes;
+        PresentVolumes present = presentVolumes;
+        if (present.source() != currentVolumes) {
+            present = new PresentVolumes(currentVolumes, new BitSet(currentVolumes.length));
+            for (RosterVolume volume : currentVolumes) {
+                present.indexes().set(volume.index(), volume.presence() == Presence.PRESENT);
+            }
+            presentVolumes = present;
+        }
+        return present.indexes().get(volumeIndex);
     }
 
     public int getNodeIndexOfVolume(int volumeIndex) {

@@ -98,7 +98,7 @@ final class ActiveMoves {
                 || placement.countInSameRack(otherHolders, targetNode)
                         > placement.countInSameRack(otherHolders, move.source().nodeIndex())
                 || !placement.isWritable(targetNode, move.version().getLength())
-                || !queue.getCopies().tryStartMove(move)) {
+                || !queue.getCopies().tryStartMove(move, queue.countNodes())) {
             return false;
         }
         trackMove(move);

@@ -73,14 +73,17 @@ final class BlockAssessment {
         IntList deletingNodes = evidence.getPendingDeletions().getNodes(blockId);
         cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
         for (int position = 0; position < volumeIndexes.size(); position++) {
-            RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
-            RosterNode node = cluster.roster().getNode(volume.nodeIndex());
-            boolean present =
-                    isPresent(cluster, volume, presumedAbsentVolumes) && !deletingNodes.contains(node.index());
+            int volumeIndex = volumeIndexes.getInt(position);
+            RosterNode node = cluster.roster().getNode(cluster.roster().getNodeIndexOfVolume(volumeIndex));
+            boolean present = !presumedAbsentVolumes.get(volumeIndex) && !deletingNodes.contains(node.index());
+            if (!cluster.roster().isVolumePresent(volumeIndex)) {
+                RosterVolume volume = cluster.roster().getVolume(volumeIndex);
+                present &= cluster.accounting().isPresent(volume);
+                hasReplicaOnLostVolume |= volume.isLost();
+            }
             if (present) {
                 presentNodes.add(node.index());
             }
-            hasReplicaOnLostVolume |= volume.isLost();
             if (isLeaving(node)) {
                 leavingNodes.add(node.index());
             } else if (countedNodes.add(node.index())) {

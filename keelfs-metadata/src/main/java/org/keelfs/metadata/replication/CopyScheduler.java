@@ -163,6 +163,8 @@ final class CopyScheduler {
 
     /** Takes one step of the slow start, which keeps a repair from opening a connection to every node at once. */
     void growTotalWindow() {
+        outgoing.updateTime();
+        incoming.updateTime();
         long windowCount = Math.max(MIN_WINDOWS_PER_STEP, cluster.roster().getNodeCount() / SLOW_START_STEP_COUNT);
         totalWindowSlots = incoming.getTotalUsedSlots() + windowCount * CopyWindows.SLOT_COUNT;
     }
@@ -196,7 +198,7 @@ final class CopyScheduler {
      *
      * @param expectedNodes the nodes whose replica is on its way, or may be unreported
      */
-    Attempt startCopy(BlockAssessment block, IntList expectedNodes, RackChoice rackChoice) {
+    Attempt startCopy(BlockAssessment block, IntList expectedNodes, NodeCounts counts, RackChoice rackChoice) {
         boolean needsNewRack = rackChoice == RackChoice.NEW_ONLY;
         IntList sourceNodes = new IntArrayList(block.getPresentNodes());
         sourceNodes.removeIf(nodeIndex -> !cluster.liveness().isResponsive(nodeIndex));
@@ -244,12 +246,12 @@ final class CopyScheduler {
                 || cluster.roster().isLost(targetNode)) {
             return Attempt.BUSY;
         }
-        orderCopy(new Copy(version, sourceNode, targetNode, ""));
+        orderCopy(new Copy(version, sourceNode, targetNode, ""), counts);
         return Attempt.STARTED;
     }
 
     /** Starts the copy of a move and returns true, unless a window is full. */
-    boolean tryStartMove(ReplicaMove move) {
+    boolean tryStartMove(ReplicaMove move, NodeCounts counts) {
         Copy copy = new Copy(
                 move.version(),
                 move.source().nodeIndex(),
@@ -258,7 +260,7 @@ final class CopyScheduler {
         if (outgoing.isFull(copy.sourceNode) || incoming.isFull(copy.targetNode) || isTotalWindowFull()) {
             return false;
         }
-        orderCopy(copy);
+        orderCopy(copy, counts);
         return true;
     }
 
@@ -266,10 +268,10 @@ final class CopyScheduler {
         return incoming.getTotalUsedSlots() >= totalWindowSlots;
     }
 
-    private void orderCopy(Copy copy) {
+    private void orderCopy(Copy copy, NodeCounts counts) {
         long blockId = copy.version.getBlockId();
         int holderDigest =
-                holderTracker.computeDigestForCopy(blockId, getPossibleTargetNodes(blockId), copy.targetNode);
+                holderTracker.computeDigestForCopy(blockId, getPossibleTargetNodes(blockId), copy.targetNode, counts);
         copy.startNanos = cluster.nowNanos();
         copiesByBlockId.computeIfAbsent(blockId, _ -> new ArrayList<>(1)).add(copy);
         outgoing.addCopy(copy.sourceNode, copy.version.getLength());

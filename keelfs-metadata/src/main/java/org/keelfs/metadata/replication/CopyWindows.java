@@ -44,6 +44,9 @@ final class CopyWindows {
     private long bytesPerSlot;
     private long totalUsedSlots;
 
+    /** The clock is too slow for each of the several lookups of a copy. */
+    private long nowNanos;
+
     CopyWindows(Configuration configuration, Clock clock) {
         this.clock = clock;
         initialCopyCount = configuration.get(RepairSettings.COPIES_PER_NODE);
@@ -61,6 +64,11 @@ final class CopyWindows {
                 : window.usedSlots;
     }
 
+    /** Call it several times a second. */
+    void updateTime() {
+        nowNanos = clock.nowNanos();
+    }
+
     long getTotalUsedSlots() {
         return totalUsedSlots;
     }
@@ -69,7 +77,8 @@ final class CopyWindows {
     void recordSuccess(int nodeIndex, long length, long startNanos) {
         Window window = getWindow(nodeIndex);
         window.hasSucceeded = true;
-        window.successNanos = clock.nowNanos();
+        updateTime();
+        window.successNanos = nowNanos;
         // The latency of a large copy is mostly its transfer.
         if (isSmall(length)) {
             window.limit.recordSuccess(window.successNanos - startNanos, window.copyLengths.size());
@@ -133,7 +142,7 @@ final class CopyWindows {
     }
 
     private boolean hasRecentSuccess(Window window) {
-        return window.hasSucceeded && clock.nowNanos() - window.successNanos < MAX_SUCCESS_AGE_NANOS;
+        return window.hasSucceeded && nowNanos - window.successNanos < MAX_SUCCESS_AGE_NANOS;
     }
 
     private int countSlots(long length) {

@@ -52,9 +52,9 @@ final class HolderTracker {
     }
 
     /** Like {@link #computeDigest}, for the record that orders a further copy to {@code newTargetNode}. */
-    int computeDigestForCopy(long blockId, IntList targetNodes, int newTargetNode) {
+    int computeDigestForCopy(long blockId, IntList targetNodes, int newTargetNode, NodeCounts counts) {
         return cluster.hasHolderDigests()
-                ? computeDigest(blockId, targetNodes, IntList.of(newTargetNode), nodeCounter.countNodes())
+                ? computeDigest(blockId, targetNodes, IntList.of(newTargetNode), counts)
                 : HolderDigest.UNKNOWN;
     }
 

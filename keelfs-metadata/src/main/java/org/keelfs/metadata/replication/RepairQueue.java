@@ -80,6 +80,10 @@ final class RepairQueue implements AutoCloseable {
         return rackMoveCount;
     }
 
+    NodeCounts countNodes() {
+        return nodeCounter.countNodes();
+    }
+
     CopyScheduler getCopies() {
         return copies;
     }
@@ -262,7 +266,7 @@ final class RepairQueue implements AutoCloseable {
     }
 
     private Attempt startCopy(IntList expectedNodes, NodeCounts counts, RackChoice rackChoice) {
-        Attempt attempt = copies.startCopy(assessment, expectedNodes, rackChoice);
+        Attempt attempt = copies.startCopy(assessment, expectedNodes, counts, rackChoice);
         if (attempt == Attempt.STARTED) {
             copyLog.logCopy(assessment, expectedNodes, counts);
         } else if (attempt == Attempt.IMPOSSIBLE) {
