@@ -1,12 +1,12 @@
 package org.keelfs.metadata.membership;
 
-import java.util.BitSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +38,7 @@ import org.keelfs.metadata.table.UndoLog;
 public final class Roster implements DurableState {
     private final Map<String, Integer> nodeIndexesByName = new ConcurrentHashMap<>();
     private final Map<String, Integer> rackIndexesByName = new HashMap<>();
+
     @SuppressWarnings("ArrayRecordComponent") // Compared by identity.
     private record PresentVolumes(RosterVolume[] source, BitSet indexes) {}
 

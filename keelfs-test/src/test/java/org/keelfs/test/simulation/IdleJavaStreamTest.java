@@ -15,6 +15,7 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.storage.replica.ReplicaWriter;
 
 /** The block of a Java stream without a pipeline is repaired after one loss, and the stream keeps its lease. */
@@ -117,6 +118,21 @@ class IdleJavaStreamTest {
                 "/file", fileId, CLIENT, new BlockVersion(block.blockId(), block.generation(), BLOCK_SIZE), List.of()));
 
         assertThat(nextBlock.offset()).isEqualTo(BLOCK_SIZE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An open block whose pipeline has every member is not repaired until its close",
+            failure = "copies of the open block")
+    void repairsAnOpenBlockWhoseReplicationIsRaised() throws IOException {
+        BlockVersion block = startAppend();
+
+        cluster.call(new ClientRequest.SetReplication("/file", 4));
+        cluster.runSeconds(140);
+
+        assertThat(cluster.findHolders(block.blockId()))
+                .as("copies of the open block")
+                .hasSize(4);
     }
 
     private BlockVersion startAppend() throws IOException {
