@@ -1,6 +1,6 @@
 # Routers queued requests in the server
 
-**Found by** a developer (a model), as a known issue with a test.
+**Found by** earlier work, which listed it as a known issue with a test and did not record its finder.
 
 **Cause.** A link carries many clients, so the server cannot stop reading it. What a blocked session did not read stayed in a queue outside `rpc.buffer-memory`, up to each router's 256 MiB.
 

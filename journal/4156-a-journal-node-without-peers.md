@@ -1,6 +1,6 @@
 # A journal node that reached no peer never caught up
 
-**Found by** an independent tester (a model), as a known issue with a test.
+**Found by** the work on [0911](0911-node-that-only-servers-reach.md), which left it as a known issue with a test.
 
 **Cause.** The active relayed the log to such a node, but checkpoints, the position of a trimmed log and the namespace id came only from peers. So the node could neither catch up after a trim, nor trim its own log.
 
