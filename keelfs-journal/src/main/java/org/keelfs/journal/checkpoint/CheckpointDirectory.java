@@ -2,6 +2,7 @@ package org.keelfs.journal.checkpoint;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
@@ -35,6 +37,7 @@ public final class CheckpointDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDirectory.class);
     private static final String CHECKPOINT_SUFFIX = ".checkpoint";
     private static final String CHUNK_SUFFIX = ".chunk";
+    private static final String REPLACEMENT_SUFFIX = ".replacement";
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
     /** Keeps the chunks of an unfinished checkpoint from being deleted. */
@@ -55,6 +58,9 @@ public final class CheckpointDirectory {
     /** The chunks whose files exist and are unreadable. Such a file stays until an intact copy replaces it. */
     private final Set<String> damagedKeys = new HashSet<>();
 
+    /** The chunks that are stored as {@code KEY.replacement}, because {@code KEY.chunk} has a damaged inode. Read without the lock. */
+    private final Set<String> replacedKeys = ConcurrentHashMap.newKeySet();
+
     private final Map<Pin, List<String>> pinnedKeys = new LinkedHashMap<>();
     /** The chunks of a damaged checkpoint file look unused, and are kept until the next commit (invariant I10). */
     private boolean checkpointDamaged;
@@ -72,7 +78,7 @@ public final class CheckpointDirectory {
         disk.createDirectories(directory);
         for (String name : disk.list(directory)) {
             if (name.endsWith(TEMPORARY_SUFFIX)) {
-                disk.delete(directory.resolve(name));
+                deleteUnusedFile(disk, directory.resolve(name));
             }
         }
         disk.syncDirectory(directory);
@@ -146,7 +152,7 @@ public final class CheckpointDirectory {
     }
 
     /** Deletes the chunks that aborted uploads have left. */
-    public synchronized void removeAbandonedChunks() throws IOException {
+    public synchronized void removeAbandonedChunks() {
         if (!checkpointDamaged) {
             removeUnusedChunks();
         }
@@ -229,13 +235,19 @@ public final class CheckpointDirectory {
 
     private synchronized void loadFile(String name) throws IOException {
         Path file = directory.resolve(name);
-        if (name.endsWith(CHUNK_SUFFIX)) {
-            String key = name.substring(0, name.length() - CHUNK_SUFFIX.length());
+        if (name.endsWith(CHUNK_SUFFIX) || name.endsWith(REPLACEMENT_SUFFIX)) {
+            String key = name.substring(0, name.lastIndexOf('.'));
             if (CheckpointProtocol.isValidKey(key)) {
                 storedKeys.add(key);
+                if (name.endsWith(REPLACEMENT_SUFFIX)) {
+                    replacedKeys.add(key);
+                }
             }
         } else if (name.endsWith(CHECKPOINT_SUFFIX)) {
             try {
+                if (hasDamagedInode(file)) {
+                    throw new DamagedFileException(file, "its inode cannot be read");
+                }
                 StoredCheckpoint checkpoint = RecordFile.VERSIONED.decode(
                         file, FileReads.readAllBytes(disk, file), StoredCheckpoint.parser());
                 checkpoints.put(checkpoint.getTransactionId(), checkpoint);
@@ -247,7 +259,12 @@ public final class CheckpointDirectory {
     }
 
     private synchronized void publishChunk(Path temporaryFile, String key) throws IOException {
-        disk.rename(temporaryFile, getChunkFile(key));
+        if (hasDamagedInode(getChunkFile(key))) {
+            disk.rename(temporaryFile, directory.resolve(key + REPLACEMENT_SUFFIX));
+            replacedKeys.add(key);
+        } else {
+            disk.rename(temporaryFile, getChunkFile(key));
+        }
         storedKeys.add(key);
         damagedKeys.remove(key);
     }
@@ -266,9 +283,9 @@ public final class CheckpointDirectory {
                 .toList();
     }
 
-    private synchronized void removeOldCheckpoints() throws IOException {
+    private synchronized void removeOldCheckpoints() {
         while (checkpoints.size() > KEPT_CHECKPOINT_COUNT) {
-            disk.delete(getCheckpointFile(checkpoints.firstKey()));
+            deleteUnusedFile(disk, getCheckpointFile(checkpoints.firstKey()));
             checkpoints.pollFirstEntry();
         }
         boolean hasTwo = checkpoints.size() == KEPT_CHECKPOINT_COUNT
@@ -277,27 +294,45 @@ public final class CheckpointDirectory {
         newestId = checkpoints.isEmpty() ? 0 : checkpoints.lastKey();
     }
 
-    private void removeUnusedChunks() throws IOException {
+    private void removeUnusedChunks() {
         Set<String> usedKeys = new HashSet<>();
         checkpoints.values().forEach(checkpoint -> usedKeys.addAll(checkpoint.getChunkKeysList()));
         pinnedKeys.keySet().removeIf(pin -> pin.released);
         pinnedKeys.values().forEach(usedKeys::addAll);
         for (String key : List.copyOf(storedKeys)) {
             if (!usedKeys.contains(key)) {
-                try {
-                    disk.delete(getChunkFile(key));
-                } catch (IOException e) {
-                    // The next start lists the file again.
-                    LOG.warn("Cannot delete the unused chunk {}: {}", getChunkFile(key), e.toString());
-                }
+                deleteUnusedFile(disk, getChunkFile(key));
+                replacedKeys.remove(key);
                 storedKeys.remove(key);
                 damagedKeys.remove(key);
             }
         }
     }
 
+    /** Skips a file that cannot be deleted. The next start lists it again. */
+    private static void deleteUnusedFile(Disk disk, Path file) {
+        try {
+            disk.delete(file);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the unused file {}: {}", file, e.toString());
+        }
+    }
+
+    /** Returns whether the lookup of {@code file} fails. Such a file can be neither read, nor replaced, nor deleted. */
+    private boolean hasDamagedInode(Path file) throws IOException {
+        try {
+            var _ = disk.exists(file);
+            return false;
+        } catch (AccessDeniedException e) {
+            throw e;
+        } catch (IOException e) {
+            // An error of the whole directory is no damage to one file.
+            return disk.exists(directory);
+        }
+    }
+
     private Path getChunkFile(String key) {
-        return directory.resolve(key + CHUNK_SUFFIX);
+        return directory.resolve(key + (replacedKeys.contains(key) ? REPLACEMENT_SUFFIX : CHUNK_SUFFIX));
     }
 
     private Path getCheckpointFile(long transactionId) {
