@@ -40,8 +40,6 @@ import org.keelfs.metadata.api.proto.ServiceState;
 /** Accepts the links of routers on a metadata server, and passes their sessions to its {@link RpcServer}. Thread-safe. */
 public final class RouterListener implements AutoCloseable {
     private static final int NONCE_BYTES = 16;
-    /** The length prefix of a request, and the attempt number that a router adds. */
-    private static final int REQUEST_OVERHEAD_BYTES = 16;
 
     private final String clusterId;
     private final ClusterSecret secret;
@@ -77,7 +75,7 @@ public final class RouterListener implements AutoCloseable {
         localRouterServices = tls == null ? null : new LocalRouterClients.Services(configuration, secret);
         configuredMembers = Members.ofConfiguration(configuration);
         trustedNetworks = TrustedNetworks.forListener(address, configuration);
-        limits = RpcSettings.getLimits(configuration);
+        limits = RpcSettings.getLimits(configuration).addRouterFields();
         sessionInitializer = Sockets.createInitializer(rpcServer::acceptConnection);
         group.forEach(executor -> eventLoops.add((EventLoop) executor));
         AtomicInteger connectionCount = new AtomicInteger();
@@ -92,7 +90,7 @@ public final class RouterListener implements AutoCloseable {
                 }
                 channel.pipeline()
                         .addLast(new RouterLink(
-                                channel, this, createChallenge(), limits.maxFrameBytes() + REQUEST_OVERHEAD_BYTES));
+                                channel, this, createChallenge(), limits.maxFrameBytes() + Integer.BYTES));
             }
         });
         DescriptorTable.closeFirstOnExit(listener);

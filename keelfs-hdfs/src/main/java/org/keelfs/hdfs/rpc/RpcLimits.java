@@ -21,4 +21,19 @@ public record RpcLimits(
         int maxConnections,
         Duration handshakeTimeout,
         long bufferBytes,
-        Duration stallTimeout) {}
+        Duration stallTimeout) {
+    /** Exceeds the header fields that a router appends to a request, which take at most 42 bytes. */
+    private static final int ROUTER_FIELD_BYTES = 64;
+
+    /** Returns the limits for the requests that a router has accepted under these. */
+    public RpcLimits addRouterFields() {
+        return new RpcLimits(
+                maxFrameBytes + ROUTER_FIELD_BYTES,
+                maxCallsPerConnection,
+                waitingCallDelay,
+                maxConnections,
+                handshakeTimeout,
+                bufferBytes,
+                stallTimeout);
+    }
+}

@@ -27,15 +27,29 @@ public final class RpcServer implements AutoCloseable {
     private @Nullable Channel listener;
     private @Nullable Function<Channel, ChannelHandler> authenticator;
 
-    /** Creates a server that does not bind {@code address}, and has only the connections of {@link #acceptConnection}. */
+    /** Creates a server that does not bind {@code address}, and has only the routers' sessions of {@link #acceptConnection}. */
     public RpcServer(
             InetSocketAddress address,
             Configuration configuration,
             List<RpcProtocol> protocols,
             EventLoopGroup eventLoops) {
+        this(
+                address,
+                configuration,
+                protocols,
+                eventLoops,
+                RpcSettings.getLimits(configuration).addRouterFields());
+    }
+
+    private RpcServer(
+            InetSocketAddress address,
+            Configuration configuration,
+            List<RpcProtocol> protocols,
+            EventLoopGroup eventLoops,
+            RpcLimits limits) {
         protocolsByName = protocols.stream().collect(Collectors.toMap(RpcProtocol::getName, protocol -> protocol));
         gate = new ConnectionGate(address, configuration);
-        limits = RpcSettings.getLimits(configuration);
+        this.limits = limits;
         long threadCount = StreamSupport.stream(eventLoops.spliterator(), false).count();
         for (EventExecutor thread : eventLoops) {
             schedulersByThread.put(
@@ -69,7 +83,7 @@ public final class RpcServer implements AutoCloseable {
             List<RpcProtocol> protocols,
             @Nullable Function<Channel, ChannelHandler> authenticator)
             throws IOException {
-        this(address, configuration, protocols, eventLoops);
+        this(address, configuration, protocols, eventLoops, RpcSettings.getLimits(configuration));
         this.authenticator = authenticator;
         listener = Sockets.listen(eventLoops, address, this::acceptConnection);
     }

@@ -23,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.StringValue;
@@ -45,6 +46,7 @@ import org.keelfs.hdfs.rpc.RawRpcClient;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.hdfs.rpc.StateIds;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallOrigin;
@@ -153,6 +155,21 @@ class RouterTest {
         assertThat(AttemptNumbers.isLater(
                         second.getHeader().getRetryCount(), first.getHeader().getRetryCount()))
                 .isTrue();
+    }
+
+    @Test
+    void forwardsARequestOfTheMaximumSize() throws Exception {
+        RawRpcClient client = connect(configuration, null);
+        int maxFrameBytes = RpcSettings.getLimits(configuration).maxFrameBytes();
+        IntFunction<byte[]> encodeCall =
+                textLength -> RawRpcClient.encodeCall(1, PROTOCOL, "getHost", StringValue.of("x".repeat(textLength)));
+        int overheadBytes = encodeCall.apply(maxFrameBytes / 2).length - maxFrameBytes / 2;
+        byte[] call = encodeCall.apply(Integer.BYTES + maxFrameBytes - overheadBytes);
+        assertThat(call).hasSize(Integer.BYTES + maxFrameBytes);
+
+        client.sendBytes(call);
+
+        assertThat(readText(client)).startsWith("ana@");
     }
 
     @Test
