@@ -25,6 +25,9 @@ public final class InodeVersions {
     private final InodeTable inodes;
     private final AtomicLongArray versionsByInode = new AtomicLongArray(VERSION_COUNT);
 
+    /** Like {@code versionsByInode}, for an inode and everything below it. Apply thread only. */
+    private final long[] subtreeVersions = new long[VERSION_COUNT];
+
     /** The last of the rare edits that count as changing every inode. */
     private volatile long globalVersion;
 
@@ -77,8 +80,14 @@ public final class InodeVersions {
         return Math.max(globalVersion, versionsByInode.get(inode & (VERSION_COUNT - 1)));
     }
 
+    /** Returns the last edit that can have changed {@code inode} or anything below it. Apply thread only. */
+    public long getSubtreeVersion(int inode) {
+        return Math.max(globalVersion, subtreeVersions[inode & (VERSION_COUNT - 1)]);
+    }
+
     private final class VersionUpdate implements EditTargets {
         private final long transactionId;
+        private int lastInode;
 
         VersionUpdate(long transactionId) {
             this.transactionId = transactionId;
@@ -87,6 +96,16 @@ public final class InodeVersions {
         @Override
         public void onChange(int inode) {
             versionsByInode.setRelease(inode & (VERSION_COUNT - 1), transactionId);
+            if (inode == lastInode) {
+                // The sources of a concat share their directory.
+                return;
+            }
+            lastInode = inode;
+            for (int current = inode;
+                    current != 0;
+                    current = current == DirectoryTree.ROOT ? 0 : inodes.getParent(current)) {
+                subtreeVersions[current & (VERSION_COUNT - 1)] = transactionId;
+            }
         }
 
         @Override

@@ -32,7 +32,7 @@ public final class EditWriter {
         versions = new InodeVersions(state.getInodes());
         snapshotGuard = new SnapshotGuard(state);
         stagingGuard = new StagingGuard(state.getTree());
-        targetGuard = new TargetGuard(state.getInodes(), versions);
+        targetGuard = new TargetGuard(state.getInodes(), versions, editLog);
     }
 
     public InodeVersions getVersions() {

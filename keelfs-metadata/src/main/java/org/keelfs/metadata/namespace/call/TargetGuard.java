@@ -1,16 +1,15 @@
 package org.keelfs.metadata.namespace.call;
 
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.InodeVersions;
 import org.keelfs.metadata.namespace.proto.NamespaceEditOrBuilder;
 import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.keelfs.metadata.namespace.tree.Usage;
 
 /**
  * Refuses a gateway's edit unless its call states the version of the inodes that the edit would replace, remove or change. The gateway
@@ -20,8 +19,10 @@ import org.keelfs.metadata.namespace.tree.Usage;
 final class TargetGuard {
     private final InodeTable inodes;
     private final InodeVersions versions;
+    private final EditLog editLog;
 
-    TargetGuard(InodeTable inodes, InodeVersions versions) {
+    TargetGuard(InodeTable inodes, InodeVersions versions, EditLog editLog) {
+        this.editLog = editLog;
         this.inodes = inodes;
         this.versions = versions;
     }
@@ -64,18 +65,16 @@ final class TargetGuard {
         };
     }
 
-    /** Returns a negative hash. An inode's version covers only this epoch, and a directory's only its own entries. */
+    /** Returns a negative hash. It includes the epoch, because an inode's version covers only that. */
     private long addTarget(long version, int inode) {
-        Hasher hasher = Hashing.murmur3_128()
-                .newHasher()
-                .putLong(version)
-                .putLong(inodes.getFileId(inode))
-                .putLong(inodes.getModificationTime(inode))
-                .putLong(versions.getVersion(inode));
-        if (inodes.isDirectory(inode)) {
-            Usage usage = inodes.getUsageBelow(inode);
-            hasher.putLong(usage.length()).putInt(usage.fileCount()).putInt(usage.directoryCount());
-        }
-        return hasher.hash().asLong() | Long.MIN_VALUE;
+        return Hashing.murmur3_128()
+                        .newHasher()
+                        .putLong(version)
+                        .putLong(editLog.getEpoch())
+                        .putLong(inodes.getFileId(inode))
+                        .putLong(versions.getSubtreeVersion(inode))
+                        .hash()
+                        .asLong()
+                | Long.MIN_VALUE;
     }
 }
