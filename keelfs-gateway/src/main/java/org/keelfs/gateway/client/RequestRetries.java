@@ -32,6 +32,7 @@ public final class RequestRetries {
     private boolean hasEffect;
     private Duration maxRequestAge = ChronoUnit.FOREVER.getDuration();
     private String timeoutMessage = "";
+    private Runnable retryListener = () -> {};
     private long targetVersion = CallOrigin.ANY_TARGET_VERSION;
 
     /** {@code connectionCheck} fails if the client has disconnected. {@code requestAge} includes the wait for a thread. */
@@ -54,6 +55,11 @@ public final class RequestRetries {
     public void setRetryTimeout(Duration timeout, String message) {
         maxRequestAge = requestAge.get().plus(timeout);
         timeoutMessage = message;
+    }
+
+    /** Makes {@code listener} run whenever the cluster leaves an attempt of this request unanswered or retryable. */
+    public void setRetryListener(Runnable listener) {
+        retryListener = listener;
     }
 
     long getTargetVersion() {
@@ -101,6 +107,7 @@ public final class RequestRetries {
     }
 
     private void checkConnection(String methodName, boolean outcomeUnknown) throws IOException {
+        retryListener.run();
         boolean query = RpcCall.isQuery(methodName);
         mayHaveEffect |= outcomeUnknown && !query;
         if (query && requestAge.get().compareTo(MAX_UNCHECKED_QUERY_WAIT) < 0) {

@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Monitor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import org.apache.hadoop.ipc.RetriableException;
 
 /**
@@ -32,7 +34,13 @@ public final class ChangeBudget {
     private final Multiset<String> runningUsers = HashMultiset.create();
     private final Multiset<String> waitingUsers = HashMultiset.create();
 
-    /** The wait has a timeout, because a client may keep its other uploads open until this one starts. */
+    /** Counts the slots that a user has freed while others of its changes wait. */
+    private final Multiset<String> releasingUsers = HashMultiset.create();
+
+    private final LongAdder clusterWaitCount = new LongAdder();
+    private long lastStartNanos;
+
+    /** A wait ends after {@code waitTimeout} without progress, because a client may keep its other uploads open until this one starts. */
     ChangeBudget(Duration waitTimeout) {
         this("uploads and other changes", MAX_RUNNING_COUNT, waitTimeout);
     }
@@ -58,10 +66,29 @@ public final class ChangeBudget {
                         + waitingUsers.count(user) + " more wait");
             }
             runningUsers.add(user);
+            lastStartNanos = System.nanoTime();
         } finally {
             monitor.leave();
         }
         return () -> releaseSlot(user);
+    }
+
+    /** Notes that a running change waits for the cluster, so that the waiting ones outlast an outage. */
+    void recordClusterWait() {
+        clusterWaitCount.increment();
+    }
+
+    /** Describes this budget if no user can start a change, and none has started for {@code timeout}. */
+    Optional<String> findStall(Duration timeout) {
+        monitor.enter();
+        try {
+            return runningUsers.size() == maxRunningCount && System.nanoTime() - lastStartNanos >= timeout.toNanos()
+                    ? Optional.of("%d %s are open, and none has started for %d s"
+                            .formatted(maxRunningCount, kind, timeout.toSeconds()))
+                    : Optional.empty();
+        } finally {
+            monitor.leave();
+        }
     }
 
     int getWaitingCount() {
@@ -79,18 +106,33 @@ public final class ChangeBudget {
                 user, _ -> monitor.newGuard(() -> hasShare(runningUsers, user, maxRunningCount)));
         waitingUsers.add(user);
         try {
-            return monitor.waitForUninterruptibly(guard, waitTimeout);
+            long progressCount;
+            do {
+                progressCount = countProgress(user);
+                if (monitor.waitForUninterruptibly(guard, waitTimeout)) {
+                    return true;
+                }
+            } while (countProgress(user) != progressCount);
+            return false;
         } finally {
             if (waitingUsers.remove(user, 1) == 1) {
                 guardsByUser.remove(user);
+                releasingUsers.setCount(user, 0);
             }
         }
+    }
+
+    private long countProgress(String user) {
+        return clusterWaitCount.sum() + releasingUsers.count(user);
     }
 
     private void releaseSlot(String user) {
         monitor.enter();
         try {
             runningUsers.remove(user);
+            if (waitingUsers.contains(user)) {
+                releasingUsers.add(user);
+            }
         } finally {
             monitor.leave();
         }

@@ -8,6 +8,7 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.keelfs.gateway.client.RequestRetries;
 
 /**
  * Bounds the reads in progress, and separately the changes, the long polls and the open downloads, so that waiting ones block no read.
@@ -67,6 +68,9 @@ public final class RequestLimits extends Handler.Wrapper {
         permit.release = () -> {};
         release.run();
         permit.release = permit.slots.acquireSlot(user);
+        if (!isRead(request)) {
+            RequestRetries.CURRENT.get().setRetryListener(permit.slots::recordClusterWait);
+        }
     }
 
     @Override
@@ -91,7 +95,9 @@ public final class RequestLimits extends Handler.Wrapper {
 
     /** Describes a queue from which no request has started for {@code timeout}, if there is one. */
     public Optional<String> findStall(Duration timeout) {
-        return reads.findStall(timeout).or(() -> changes.findStall(timeout));
+        return reads.findStall(timeout)
+                .or(() -> changes.findStall(timeout))
+                .or(() -> runningChanges.findStall(timeout));
     }
 
     private void runRequest(PermitQueue queue, Request request, Response response, Callback callback) {

@@ -26,6 +26,9 @@ public final class Download implements Closeable {
     private static final int BUFFER_BYTES = 256 << 10;
     private static final int TAG_DIGIT_COUNT = 32;
 
+    /** Hadoop's stream has no exception class for a file whose blocks have changed since its open. */
+    private static final String CHANGED_FILE_MESSAGE_PREFIX = "Blocklist for ";
+
     private final DFSInputStream input;
     private final long length;
     private final String entityTag;
@@ -108,6 +111,9 @@ public final class Download implements Closeable {
                         return byteCount;
                     });
         } catch (IOException e) {
+            if (String.valueOf(e.getMessage()).startsWith(CHANGED_FILE_MESSAGE_PREFIX)) {
+                throw new FileChangedException(e);
+            }
             throw TransferFailures.recordFailure(e);
         }
     }

@@ -23,7 +23,6 @@ import org.keelfs.gateway.http.FrontEndHandler;
 import org.keelfs.gateway.http.RequestGuard;
 import org.keelfs.gateway.http.RequestLimits;
 import org.keelfs.gateway.http.UrlText;
-import org.keelfs.gateway.transfer.Download;
 import org.keelfs.gateway.transfer.DownloadResponses;
 import org.keelfs.gateway.webhdfs.WebUsers.WebUser;
 import org.keelfs.hdfs.rpc.UserNames;
@@ -78,9 +77,7 @@ public final class WebHdfsHandler extends FrontEndHandler {
             } else if (isRead && target.group(1).equals("changes")) {
                 ChangePolls.sendChanges(exchange, users);
             } else if (isRead) {
-                try (Download download = exchange.openDownload()) {
-                    DownloadResponses.sendFile(request, response, download);
-                }
+                exchange.sendDownload(download -> DownloadResponses.sendFile(request, response, download));
             } else {
                 response.setStatus(HttpStatus.METHOD_NOT_ALLOWED_405);
                 response.getHeaders().put(HttpHeader.ALLOW, "GET, HEAD");

@@ -139,14 +139,14 @@ final class WebHdfsTransfers {
     }
 
     private static void sendRange(Exchange exchange, long offset, long length) throws IOException {
-        try (Download download = exchange.openDownload()) {
+        exchange.sendDownload(download -> {
             if (DownloadResponses.answerFailedPrecondition(exchange.request(), exchange.response(), download)) {
                 return;
             }
             checkOffset(exchange, download, offset);
             long byteCount = Math.min(length, download.getLength() - offset);
             DownloadResponses.sendBytes(exchange.request(), exchange.response(), download, offset, byteCount);
-        }
+        });
     }
 
     private static void checkOffset(Exchange exchange, Download download, long offset) throws EOFException {

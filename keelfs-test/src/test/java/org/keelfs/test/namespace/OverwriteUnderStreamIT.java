@@ -651,6 +651,33 @@ class OverwriteUnderStreamIT {
         }
     }
 
+    @Test
+    void gatewayServesTheReplacementOfAFileForWhoseFirstBlockItWaits() throws Exception {
+        Path path = new Path("/gateway-replaced");
+        try (FileSystem fileSystem = createFileSystem(1);
+                HttpGateway gateway = new HttpGateway(
+                        cluster.getConfiguration(),
+                        createConfiguration(1),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        List.of());
+                HttpClient http = HttpClient.newHttpClient()) {
+            writeFileWithUnreportedFirstBlock(fileSystem, path);
+            try {
+                var download = http.sendAsync(
+                        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.getPort() + "/files" + path))
+                                .timeout(Duration.ofMinutes(2))
+                                .build(),
+                        BodyHandlers.ofByteArray());
+                await().during(Duration.ofSeconds(2)).until(() -> !download.isDone());
+                writeFile(fileSystem, path, NEW_BYTE);
+
+                assertThat(download.get().body()).hasSize(FILE_BYTES).containsOnly(NEW_BYTE);
+            } finally {
+                cluster.startAll();
+            }
+        }
+    }
+
     private static void writeFileWithUnreportedFirstBlock(FileSystem fileSystem, Path path) throws IOException {
         List<LocatedBlock> blocks;
         do {

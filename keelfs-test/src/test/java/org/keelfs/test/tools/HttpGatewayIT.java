@@ -766,6 +766,13 @@ class HttpGatewayIT {
             }
             await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length == 384);
             assertThat(sendRequest("HEAD", "/files/public").statusCode()).isEqualTo(200);
+            sockets.register(new Socket(InetAddress.getLoopbackAddress(), gateway.getPort()))
+                    .getOutputStream()
+                    .write(formatUpload("PUT", new Path(parent, "queued"), "CREATE", 100, "partial"));
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(sendRequest("GET", "/metrics").body())
+                                    .containsPattern("keelfs_gateway_queued_requests [1-9]"));
             String owner = hdfs.getFileStatus(new Path("/")).getOwner();
             assertThat(sendRequest("PUT", "/webhdfs/v1/other-user?op=MKDIRS&user.name=" + owner)
                             .statusCode())
