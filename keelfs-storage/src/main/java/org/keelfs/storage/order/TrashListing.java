@@ -17,7 +17,7 @@ import org.keelfs.storage.replica.TrashedReplica;
 
 /**
  * The restorable replicas of a trash, by block and newest first. A trash can have more entries than fit in the heap, so each pass
- * over its directories keeps only the next batch. Not thread-safe.
+ * over its directories keeps only the next batch, which may take an eighth of the free heap. Not thread-safe.
  */
 final class TrashListing {
     private static final Comparator<TrashedReplica> ORDER = Comparator.comparing(
@@ -30,8 +30,11 @@ final class TrashListing {
 
     private static final int MIN_BATCH_SIZE = 10_000;
 
-    /** The number of passes after the first, if the trash does not grow. */
+    /** The greatest number of passes after the first, if the trash does not grow. */
     private static final int MAX_PASS_COUNT = 16;
+
+    /** The heap that a replica in a batch takes, with its file name. */
+    private static final int REPLICA_BYTES = 160;
 
     private final ReplicaStore store;
     private final long endStamp;
@@ -87,6 +90,12 @@ final class TrashListing {
         });
         batch = replicas;
         lastBatch = remainingCount.sum() == replicas.size();
-        batchSize = (int) Math.max(batchSize, remainingCount.sum() / MAX_PASS_COUNT);
+        long heapLimitCount = getFreeHeapBytes() / 8 / REPLICA_BYTES;
+        batchSize = (int) Math.max(batchSize, Math.max(heapLimitCount, remainingCount.sum() / MAX_PASS_COUNT));
+    }
+
+    private static long getFreeHeapBytes() {
+        Runtime jvm = Runtime.getRuntime();
+        return jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory();
     }
 }
