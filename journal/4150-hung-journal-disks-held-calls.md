@@ -10,10 +10,13 @@
 | --- | --- |
 | The router ends every call after 30 s | It would fail a long count of a large tree, and each retry would start it again. The server would keep every attempt. |
 | A stall counts as a lost majority | Opens and stats, which work during the stall, would stop too. |
-| After 10 s without a commit, the server ends its pending calls and refuses all that need one | Chosen (`CommitStallDetector`). It needs no new message, so routers of the previous release keep their 30 s too. |
+| After 10 s without a commit, the server refuses all calls that need one; after 28 s it ends the pending ones | Chosen (`CommitStallDetector`). It needs no new message, so routers of the previous release keep their 30 s too. |
 
 Pending calls get the error of a lost majority, which leaves their outcome unknown, so I1 and I4 hold by the same argument. The status shows the role `NO_MAJORITY` and the last committed snapshot.
 
-**Cost.** The status still waits during the first 10 s. A call that a router has held for over 20 s before the stall begins can take up to 40 s.
+**Cost.** The status still waits during the first 10 s. A call that a router has held before the stall begins can take that much longer than 28 s.
 
-**Test.** `PipelineTimeoutOutageTest.answersTheStatusWhileJournalDisksHang` and `refusesChangesAndServesUnaffectedQueriesWhileJournalDisksHang`. In the tester's script, the longest call went from 50 s to 30.0 s.
+**The first fix had two faults,** which another independent tester (a model) found. `dfsadmin -safemode enter` bypassed the refusal, hung, and took effect when the disks returned; `AdminDispatcher` now refuses actions while nothing can commit.
+And pending calls were ended after 10 s, which slow disks can reach before every commit. With syncs of 4 s, 16 threads now complete 47 renames in 80 s; that script fails below 16.
+
+**Test.** `CommitStallDetectorTest`, `PipelineTimeoutOutageTest.refusesOperatorActionsWhileJournalDisksHang`, `answersTheStatusWhileJournalDisksHang` and `refusesChangesAndServesUnaffectedQueriesWhileJournalDisksHang`. In the tester's script, the longest call went from 50 s to 30.0 s.

@@ -80,7 +80,7 @@ public final class AdminDispatcher implements AdminService {
     }
 
     private void runCall(Call call) {
-        Reply<ByteString> reply = activeEpoch != null && needsRound(call) ? gateReply(activeEpoch, call) : call.reply();
+        Reply<ByteString> reply = activeEpoch != null && hasQuorum ? gateReply(activeEpoch, call) : call.reply();
         try {
             validateOperator(call.operator());
             getHandler(call.operationName()).handle(call.operator(), call.request(), reply);
@@ -109,6 +109,11 @@ public final class AdminDispatcher implements AdminService {
         }
         if (activeEpoch == null) {
             throw new ClientException(ErrorKind.STANDBY, "only the active server runs '" + operationName + "'");
+        }
+        if (!hasQuorum) {
+            // Its record would commit only when the journal returns, long after the caller has left.
+            throw new ClientException(
+                    ErrorKind.STANDBY, "this server cannot commit '" + operationName + "' to the journal");
         }
         handler = activeEpoch.handlers().find(operationName);
         if (handler == null) {

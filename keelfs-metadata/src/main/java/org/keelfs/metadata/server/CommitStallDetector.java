@@ -12,6 +12,12 @@ final class CommitStallDetector {
 
     private static final long MAX_STALLED_CHECK_COUNT = WriteQueue.STALL_TIMEOUT.dividedBy(CHECK_INTERVAL);
 
+    /**
+     * Calls that have run wait this long, just below a router's 30 s. With slow disks, each repeat of a call that was ended earlier
+     * could be ended again before its commit.
+     */
+    private static final long PENDING_CALL_CHECK_COUNT = Duration.ofSeconds(28).dividedBy(CHECK_INTERVAL);
+
     private long lastCommittedId;
     private long stalledCheckCount;
 
@@ -23,6 +29,10 @@ final class CommitStallDetector {
         } else if (hasQuorum) {
             stalledCheckCount++;
         }
+    }
+
+    boolean havePendingCallsExpired() {
+        return stalledCheckCount >= PENDING_CALL_CHECK_COUNT;
     }
 
     boolean isStalled() {

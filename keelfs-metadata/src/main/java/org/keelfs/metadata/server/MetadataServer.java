@@ -207,9 +207,7 @@ public final class MetadataServer implements AutoCloseable {
 
     void handleQuorumChange(boolean hasQuorum) {
         adminDispatcher.onQuorumChanged(hasQuorum);
-        if (!hasQuorum) {
-            disconnectClients();
-        }
+        callDispatcher.scheduleDrain();
     }
 
     void handleDemotion() {

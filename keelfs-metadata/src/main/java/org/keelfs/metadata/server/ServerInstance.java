@@ -265,6 +265,9 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         hasQuorum = quorumReached;
         standingServices.getHeartbeatServer().setQuorumReached(quorumReached);
         publishCommitAvailability();
+        if (!quorumReached) {
+            server.disconnectClients();
+        }
     }
 
     @Override
@@ -399,11 +402,15 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
 
     private void checkCommits() {
         boolean wasStalled = stallDetector.isStalled();
+        boolean hadExpired = stallDetector.havePendingCallsExpired();
         stallDetector.recordPositions(
                 journal.getCommittedTransactionId(), journal.getAppliedTransactionId(), hasQuorum);
         if (stallDetector.isStalled() != wasStalled) {
             LOG.warn("Commits have {}", wasStalled ? "resumed" : "stalled, although a journal majority answers");
             publishCommitAvailability();
+        }
+        if (stallDetector.havePendingCallsExpired() && !hadExpired) {
+            server.disconnectClients();
         }
     }
 

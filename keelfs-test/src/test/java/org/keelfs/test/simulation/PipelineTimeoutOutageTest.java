@@ -96,6 +96,23 @@ class PipelineTimeoutOutageTest {
         cluster.call(new ClientRequest.Mkdirs("/later", 0755, true));
     }
 
+    @Test
+    void refusesOperatorActionsWhileJournalDisksHang() {
+        hangJournalDisks();
+        cluster.runSeconds(20);
+
+        var action = cluster.submitAdmin(
+                AdminOperation.SAFE_MODE,
+                SafeModeRequest.newBuilder()
+                        .setAction(SafeModeRequest.Action.ENTER)
+                        .build());
+        cluster.runSeconds(1);
+
+        assertThat(action).isCompletedExceptionally();
+        cluster.runSeconds(OUTAGE_SECONDS);
+        assertThat(cluster.getStatus().getSafeMode()).isFalse();
+    }
+
     /** Leaves a record uncommitted, as the writer's own call would. */
     private void hangJournalDisks() {
         stallJournalWrites();
