@@ -42,6 +42,9 @@ final class FaultInjector {
     /** Outlasts the time for which the checkers attribute a delay to a fault that has ended. */
     private static final Duration QUIET_TIME = Duration.ofSeconds(11);
 
+    /** Outlasts the reports of the running nodes, and the grace period. */
+    private static final Duration HOLD_TIME = Duration.ofSeconds(7);
+
     /** Outlasts the time for which a router holds changes after the last report. */
     private static final Duration STALL_TIME = Duration.ofSeconds(6);
 
@@ -170,7 +173,9 @@ final class FaultInjector {
                 () -> {
                     killNodes(() -> {}, drawNodes(NodeKind.METADATA_SERVER, 2));
                     logPendingOutages();
-                    cluster.waitUntilWritable();
+                    var _ = cluster.getActiveServerName();
+                    // Safe mode does not end while the stopped node has the only replica of some blocks.
+                    Thread.sleep(HOLD_TIME);
                 },
                 drawNodes(NodeKind.STORAGE_NODE, 1));
     }
