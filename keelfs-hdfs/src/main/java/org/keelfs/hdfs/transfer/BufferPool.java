@@ -18,6 +18,9 @@ final class BufferPool {
     /** Holds one packet of the default size. */
     static final int MAX_BUFFER_BYTES = 68 << 10;
 
+    /** In place of a downstream count, it selects the budget of reads, which no stalled writer can hold. */
+    static final int READ_BUDGET_INDEX = -1;
+
     private static final int NEW_BUFFER_BYTES = 8 << 10;
     private static final int MAX_IDLE_COUNT = 256;
 

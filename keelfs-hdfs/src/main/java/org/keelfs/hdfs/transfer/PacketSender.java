@@ -119,7 +119,7 @@ final class PacketSender {
     private ByteBuffer verifyLargeChunk(ByteBuffer output, long offset, int dataBytes, BufferPool buffers)
             throws IOException {
         int payloadBytes = ChecksumFormat.CHECKSUM_BYTES + format.chunkBytes();
-        try (BufferPool.Lease lease = buffers.leaseMemory(payloadBytes, /* downstreamCount= */ 0)) {
+        try (BufferPool.Lease lease = buffers.leaseMemory(payloadBytes, BufferPool.READ_BUDGET_INDEX)) {
             ByteBuffer payload = lease.arena().allocate(payloadBytes).asByteBuffer();
             putVerifiedPayload(payload, offset, dataBytes);
             output.putInt(payload.flip().getInt());

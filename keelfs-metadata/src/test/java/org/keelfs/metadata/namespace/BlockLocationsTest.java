@@ -196,6 +196,14 @@ class BlockLocationsTest extends NamespaceFixture {
         assertFails(RETRIABLE, submit(createContext().withProfile(profile), new GetBlockLocations("/f", 0, 1)));
     }
 
+    @Test
+    void refusesAnOpenWithoutTheFirstBlockToLibhdfs3BeforeFinalization() {
+        startAtVersion4();
+        GetBlockLocations open = prepareOpenWithoutFirstBlock();
+
+        assertFails(RETRIABLE, submit(createContext().withProfile(ClientProfile.OTHER), open));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void refusesAReplacementToLibhdfs3AfterAnOpenWithoutTheFirstBlock(int replacementLength) {

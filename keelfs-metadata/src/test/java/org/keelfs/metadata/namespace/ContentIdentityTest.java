@@ -35,13 +35,11 @@ import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
-import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.s3.proto.ObjectAttributes;
 import org.keelfs.metadata.s3.proto.ObjectHeader;
 import org.keelfs.metadata.s3.proto.ObjectName;
 import org.keelfs.metadata.s3.proto.OpenObjectRequest;
-import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.sim.junit.ExpectedToFail;
 
 /** Different contents never share an identity, and unchanged contents keep theirs. A character stands for {@link #UNIT_BYTES} bytes. */
@@ -162,16 +160,6 @@ class ContentIdentityTest extends NamespaceFixture {
         loseFlushedBytes("/data/a");
 
         checkIdentities();
-    }
-
-    private void startAtVersion4() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V4);
-        HeapTableMemory memory = new HeapTableMemory(TABLE_BYTES);
-        BlockTable blocks = new BlockTable(memory, featureVersion);
-        StateImage oldImage = new StateImage(blocks, new NamespaceState(memory, blocks));
-        records.forEach(oldImage.namespace()::apply);
-        failOver(oldImage);
     }
 
     private void changeFiles(List<String> paths) {

@@ -32,6 +32,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.cluster.StorageCluster;
 import org.keelfs.metadata.namespace.feed.FeedSettings;
@@ -40,6 +41,7 @@ import org.keelfs.metadata.namespace.token.DelegationTokenSettings;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.s3.proto.Bucket;
 import org.keelfs.metadata.s3.proto.S3RegistryEdit;
+import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.metadata.table.UndoLog;
 import org.keelfs.sim.Simulation;
 
@@ -309,5 +311,15 @@ abstract class NamespaceFixture {
         public long getCommittedTransactionId() {
             return discardedRecordCount + records.size();
         }
+    }
+
+    void startAtVersion4() {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(FeatureVersion.V4);
+        HeapTableMemory memory = new HeapTableMemory(256 << 10);
+        BlockTable blocks = new BlockTable(memory, featureVersion);
+        StateImage oldImage = new StateImage(blocks, new NamespaceState(memory, blocks));
+        records.forEach(oldImage.namespace()::apply);
+        failOver(oldImage);
     }
 }

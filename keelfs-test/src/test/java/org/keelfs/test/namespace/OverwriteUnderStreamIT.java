@@ -34,8 +34,10 @@ import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
@@ -669,7 +671,9 @@ class OverwriteUnderStreamIT {
                                 .build(),
                         BodyHandlers.ofByteArray());
                 await().during(Duration.ofSeconds(2)).until(() -> !download.isDone());
-                writeFile(fileSystem, path, NEW_BYTE);
+                // A download could also return the start of a replacement that is written in place.
+                writeFile(fileSystem, path.suffix(".new"), NEW_BYTE);
+                ((DistributedFileSystem) fileSystem).rename(path.suffix(".new"), path, Options.Rename.OVERWRITE);
 
                 assertThat(download.get().body()).hasSize(FILE_BYTES).containsOnly(NEW_BYTE);
             } finally {
