@@ -17,7 +17,7 @@ calls near a fault of a router. On the two histories below, that detected no fur
 The delays were planted in the recorded history, for one change at a time, as in 2580. On two saturated cores only 2 of 10 were detected, because few renewals pass meanwhile.
 Without a planted delay, a renewal overtook a read by at most 36 ms, and by 97 ms on two cores.
 
-**A mistake.** The step first waited for the end of safe mode. With `--replication 1` that never comes while a node is down, so it now waits for 7 s.
+**A mistake.** The step first waited for the end of safe mode. With `--replication 1` that never comes while a node is down, so it now waits for 7 s. Such a round holds no change for a second, and detected none of 7 delays.
 
 **The limit of 1 s for a refusal** was checked in no local round, and neither were reads and orders in a manual safe mode, because a server was killed in it. `local --refusal-times` adds a safe mode
 without another fault, and a period of stalled reports. Its first round checked 41 refusals, of which the slowest took 10 ms. CI does not use it, because it asserts a speed.

@@ -10,6 +10,8 @@
 | Member changes beside restores | `SequentialMemberChanges` follows the runbooks. A third of the restores return to the first members. These backups start at a checkpoint, which no simulated backup had. | Every file equals its backup |
 | Stopped and outdated members | Removed members are stopped for good, files are updated at random, and one machine misses all changes | Progress, with a new file only for a machine whose file lists no current journal node, or no current server |
 
+A rule that is removed and added again can reuse a name. The first version skipped reads of such a snapshot, which a reviewer (a model) objected to. A read must now match that snapshot, or a later one of its name.
+
 A simulated writer's bytes are a function of its block, so a copy does not hold its object's bytes. It stands for the blocks that its gateway has read, and the object must still have those at the swap.
 
 ## False alarms

@@ -3,9 +3,9 @@ package org.keelfs.test.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.keelfs.test.simulation.Violations.check;
 
-import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ final class SnapshotChecker {
     private final BlockTable blocks;
     private final LongFunction<BlockFacts> factsByBlockId;
     private final Map<Integer, Copy> copiesById = new LinkedHashMap<>();
-    private final Multiset<String> createdNames = HashMultiset.create();
+    private final ListMultimap<String, Copy> createdCopiesByName = ArrayListMultimap.create();
 
     SnapshotChecker(MetadataState state, LongFunction<BlockFacts> factsByBlockId) {
         this.namespace = state.namespace();
@@ -77,12 +77,14 @@ final class SnapshotChecker {
 
     /** Returns whether the log has taken a snapshot of that name, which it may have deleted since. */
     boolean wasCreated(String name) {
-        return createdNames.contains(name);
+        return createdCopiesByName.containsKey(name);
     }
 
-    /** Returns whether the log has taken several snapshots of that name, as a rule can that is removed and added again. */
-    boolean isNameReused(String name) {
-        return createdNames.count(name) > 1;
+    /** Returns {@code copy} and the later snapshots of its name, which a rule can take if it is removed and added again. */
+    List<Copy> getCopiesSince(Copy copy) {
+        return createdCopiesByName.get(copy.name()).stream()
+                .filter(other -> other.id() >= copy.id())
+                .toList();
     }
 
     /** Returns whether the promises no longer cover some block of {@code copy}. */
@@ -100,7 +102,7 @@ final class SnapshotChecker {
             Copy copy = new Copy(id, change.getName(), change.getRoot(), new TreeMap<>(), new HashMap<>());
             copyLiveTree(change.getRoot(), "", copy);
             copiesById.put(id, copy);
-            createdNames.add(copy.name());
+            createdCopiesByName.put(copy.name(), copy);
         } else if (change.getKind() == DirectorySnapshotEdit.Kind.DELETE) {
             copiesById.remove(change.getSnapshotId());
         }

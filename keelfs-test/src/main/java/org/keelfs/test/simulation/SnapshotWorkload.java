@@ -21,7 +21,7 @@ import org.keelfs.metadata.schedule.proto.SnapshotSchedule.Rule;
 import org.keelfs.test.simulation.SnapshotChecker.Block;
 import org.keelfs.test.simulation.SnapshotChecker.Copy;
 
-/** Takes, schedules, reads and deletes snapshots of the root directory. It uses no name twice, so each read has exactly one right answer. */
+/** Takes, schedules, reads and deletes snapshots of the root directory. Only a schedule can use a name twice. */
 final class SnapshotWorkload {
     private static final int MAX_SNAPSHOT_COUNT = 3;
 
@@ -95,16 +95,14 @@ final class SnapshotWorkload {
     }
 
     private CompletableFuture<Done> readFile(ClusterClient client, Copy copy, String path) {
-        SnapshotChecker.Node expected = copy.nodes().get(path);
+
         return client.call(new ClientRequest.GetFileInfo(copy.getPath(path), true, true))
                 .thenCompose(result -> {
-                    if (checker.isNameReused(copy.name())) {
-                        return DONE;
-                    }
                     FileStatus status = result.orElse(null);
                     if (status == null) {
                         check(
-                                expected == null || !checker.getCopies().contains(copy),
+                                !copy.nodes().containsKey(path)
+                                        || !checker.getCopies().contains(copy),
                                 "I1: %s is missing",
                                 copy.getPath(path));
                         return DONE;
@@ -114,20 +112,23 @@ final class SnapshotWorkload {
                             .map(block -> new Block(
                                     block.block().blockId(), block.block().length()))
                             .toList();
-                    check(
-                            expected != null
-                                    && status.fileId() == expected.fileId()
-                                    && status.length() == expected.length()
-                                    && located.fileLength() == expected.length()
-                                    && !located.underConstruction()
-                                    && blocks.equals(expected.blocks()),
-                            "%s is %s, but was %s",
-                            copy.getPath(path),
-                            status,
-                            String.valueOf(expected));
+                    Copy source = checker.getCopiesSince(copy).stream()
+                            .filter(candidate -> {
+                                SnapshotChecker.Node expected =
+                                        candidate.nodes().get(path);
+                                return expected != null
+                                        && status.fileId() == expected.fileId()
+                                        && status.length() == expected.length()
+                                        && located.fileLength() == expected.length()
+                                        && !located.underConstruction()
+                                        && blocks.equals(expected.blocks());
+                            })
+                            .findFirst()
+                            .orElseThrow(() -> new AssertionError(copy.getPath(path) + " is " + status + ", but was "
+                                    + copy.nodes().get(path)));
                     CompletableFuture<Done> reads = DONE;
                     for (LocatedBlock block : located.blocks()) {
-                        reads = reads.thenCompose(_ -> readBlock(client, copy, block.block(), block.nodes()));
+                        reads = reads.thenCompose(_ -> readBlock(client, source, block.block(), block.nodes()));
                     }
                     return reads;
                 });
