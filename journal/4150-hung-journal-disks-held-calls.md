@@ -16,7 +16,7 @@ Pending calls get the error of a lost majority, which leaves their outcome unkno
 
 **Cost.** The status still waits during the first 10 s. A call that a router has held before the stall begins can take that much longer than 28 s.
 
-**The first fix had two faults,** which another independent tester (a model) found. `dfsadmin -safemode enter` bypassed the refusal, hung, and took effect when the disks returned; `AdminDispatcher` now refuses actions while nothing can commit.
-And pending calls were ended after 10 s, which slow disks can reach before every commit. With syncs of 4 s, 16 threads now complete 47 renames in 80 s; that script fails below 16.
+**The first fix missed operator actions,** as another independent tester (a model) found. `dfsadmin -safemode enter` bypassed the refusal, hung, and took effect when the disks returned; `AdminDispatcher` now refuses actions while nothing can commit.
+It also ended pending calls after 10 s, which slow disks can reach before every commit, so a call could be ended at each repeat. That was reasoned, not shown. With syncs of 4 s, 16 threads now complete 47 renames in 80 s.
 
 **Test.** `CommitStallDetectorTest`, `PipelineTimeoutOutageTest.refusesOperatorActionsWhileJournalDisksHang`, `answersTheStatusWhileJournalDisksHang` and `refusesChangesAndServesUnaffectedQueriesWhileJournalDisksHang`. In the tester's script, the longest call went from 50 s to 30.0 s.

@@ -390,6 +390,30 @@ class FailoverTest {
     }
 
     @Test
+    void twoNodesThatReachOnlyEachOtherCatchUpWithTrimmedLogs() {
+        SimulatedJournal journal = new SimulatedJournal(1, 5, 2);
+        journal.startStoppedNodes();
+        journal.runPastTimeouts();
+        journal.journalMachines.subList(3, 5).forEach(SimulatedNode::crash);
+        for (int index = 0; index < 2; index++) {
+            journal.writeRecords(50);
+            journal.simulation.awaitResult(journal.getServer(0).writeCheckpoint());
+        }
+        journal.runPastTimeouts();
+        journal.serverMachines.get(0).crash();
+        journal.awaitActiveServer();
+
+        journal.simulation
+                .getNetwork()
+                .partition(journal.journalMachines.subList(0, 3), journal.journalMachines.subList(3, 5));
+        journal.startStoppedJournalNodes();
+        journal.simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(journal.isCaughtUp(3)).isTrue();
+        assertThat(journal.isCaughtUp(4)).isTrue();
+    }
+
+    @Test
     void nodeThatOnlyServersReachGetsEveryCheckpoint() {
         cluster.journalMachines.get(2).crash();
         restartThirdNodeWithoutPeers();

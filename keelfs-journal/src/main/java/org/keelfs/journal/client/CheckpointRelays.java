@@ -14,7 +14,7 @@ import org.keelfs.journal.protocol.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has the writer bring checkpoints to the nodes that reach no peer, which could otherwise neither catch up nor trim. Confined to one event loop. */
+/** Has the writer bring checkpoints to the nodes that reach too few peers, which could otherwise neither catch up nor trim. Confined to one event loop. */
 final class CheckpointRelays {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointRelays.class);
     private static final int TICKS_PER_CHECK = 2 * Ticks.PER_LINK_TIMEOUT;

@@ -201,7 +201,7 @@ public final class JournalNode implements AutoCloseable {
     }
 
     private void tick() {
-        logService.recordPeerContact(!catchUp.reachesNoPeer());
+        logService.recordPeerContact(catchUp.reachesMajority());
         logService.tick();
         namespaceVerifier.tick();
         verifyIdentity();

@@ -97,9 +97,9 @@ final class LogService {
         reads.serveWaitingReads();
     }
 
-    /** Called at every tick, with whether the node reaches another that votes. */
-    void recordPeerContact(boolean reachesPeer) {
-        peerlessTickCount = reachesPeer ? 0 : peerlessTickCount + 1;
+    /** Called at every tick, with {@link PeerCatchUp#reachesMajority}. */
+    void recordPeerContact(boolean reachesMajority) {
+        peerlessTickCount = reachesMajority ? 0 : peerlessTickCount + 1;
     }
 
     private boolean arePeersUnreachable() {

@@ -53,12 +53,11 @@ final class PeerCatchUp implements LinkObserver {
         return links;
     }
 
-    boolean reachesNoPeer() {
-        return links.count(link -> link.getIndex() != replica.getNodeIndex()
-                        && link.findUnfilteredReport()
-                                .filter(NodeReport::getVoting)
-                                .isPresent())
-                == 0;
+    /** Returns whether this node and the voting peers that it reaches are a majority. Fewer can all lag. */
+    boolean reachesMajority() {
+        int peerCount = links.count(link -> link.getIndex() != replica.getNodeIndex()
+                && link.findUnfilteredReport().filter(NodeReport::getVoting).isPresent());
+        return peerCount + 1 >= links.getMajority();
     }
 
     void close() {
