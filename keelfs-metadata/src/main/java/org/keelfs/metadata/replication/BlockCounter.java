@@ -51,7 +51,7 @@ public final class BlockCounter {
         if (!assessment.assessBlock(blockId)) {
             scan.addOpenBlock(
                     PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId), cluster);
-            if (cluster.hasHolderDigests() && cluster.hasUncountedReplicaOutsidePipeline(blockId)) {
+            if (cluster.hasHolderDigests() && cluster.hasUncountedReplicaOfAppend(blockId)) {
                 evidence.getOutdatedSlots().add(BlockId.getSlot(blockId));
             }
             return null;

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import com.google.common.primitives.Ints;
 import java.util.BitSet;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.EventLoop;
@@ -72,10 +71,10 @@ public record ClusterView(
     }
 
     /**
-     * Returns whether the digest of an open block may lack a returning volume's replica. That replica is outside the pipeline, and is
-     * current again if the append changes nothing.
+     * Returns whether a block that an append has opened has a replica on a volume that its digest may omit. If the append changes nothing,
+     * that digest stays, and the replica is current, whether its node is a member or not.
      */
-    boolean hasUncountedReplicaOutsidePipeline(long blockId) {
+    boolean hasUncountedReplicaOfAppend(long blockId) {
         BitSet uncountedVolumes = accounting.getUncountedVolumes().getVolumes();
         return !uncountedVolumes.isEmpty()
                 && blocks.exists(blockId)
@@ -84,8 +83,7 @@ public record ClusterView(
                 && locations.getReplicas(blockId).stream()
                         .anyMatch(classified ->
                                 uncountedVolumes.get(classified.replica().volumeIndex())
-                                        && classified.replica().stamp() == blocks.getStamp(blockId)
-                                        && !Ints.contains(blocks.getMembers(blockId), classified.nodeIndex()));
+                                        && classified.replica().stamp() == blocks.getStamp(blockId));
     }
 
     /** Returns whether the volume is in service and reporting, so that a deletion on it can succeed. */

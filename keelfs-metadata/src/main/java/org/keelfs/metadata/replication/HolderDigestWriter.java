@@ -124,7 +124,7 @@ final class HolderDigestWriter implements AutoCloseable {
                 } else if (holders.needsMoreDenials()) {
                     continue;
                 }
-            } else if (cluster.hasUncountedReplicaOutsidePipeline(blockId)
+            } else if (cluster.hasUncountedReplicaOfAppend(blockId)
                     && cluster.blocks().getHolderDigest(blockId) != HolderDigest.UNKNOWN) {
                 digests.addBlockIds(blockId).addDigests(HolderDigest.UNKNOWN);
             }
