@@ -2,16 +2,19 @@
 
 **Found by** an independent tester (a model): a rack of small blocks took two to three times its stated time. [3570](3570-the-order-rate-of-a-rack.md) has the first profile.
 
-**The order rate has about tripled, but no run has met the stated time yet.** There was one run with the 900 nodes and 10 million blocks of 3570, and other programs took most of the machine's 32 processors during it.
+**The peak rate has more than doubled, but no run has met the stated time.** There were two runs with the 900 nodes and 10 million blocks of 3570. Other programs took much of the machine's 32 processors during both:
+its load average ended at 130 and at 200, which includes the run's own threads.
 
-| | That run | 3570 |
-| --- | --- | --- |
-| Orders a second | 110,000 over the last 10 s | 34,000–44,000 |
-| Apply thread for each copy | 9.1 µs | |
-| Until the last copy; 15.6 s are stated | 30.9 s | 47.6 s |
-| Orders for 1,464,324 copies | **1,490,831** | 1,464,324 |
+| | First run | Second run | 3570 |
+| --- | --- | --- | --- |
+| Orders a second, in the best 10 s | 110,000 | 78,000 | 34,000–44,000 |
+| Apply thread for each copy | 9.1 µs | 10.9 µs | |
+| Until the last copy; 15.6 s are stated | 30.9 s | **56.5 s** | 47.6 s |
+| Orders for 1,464,324 copies | **1,490,831** | 1,464,324 | 1,464,324 |
 
-Almost nothing was ordered between its 7th and 16th second. That and the 26,507 further orders fit a failover, which cancels the copies in flight: there were 22,692 before the gap, and no copy failed.
+The second run had no election. It ordered almost nothing for its first 11 s, and little from its 35th to its 53rd. Neither gap was traced.
+
+The first run ordered almost nothing between its 7th and 16th second. That and the 26,507 further orders fit a failover, which cancels the copies in flight: there were 22,692 before the gap, and no copy failed.
 This is a guess, because the logs were not kept. A second rack in that run was not measured, because neither server answered a status call within 2 s.
 At 110,000 a second, the rack's copies take 13 s after the first second or two. At 95 million blocks the formula needs about 230,000 a second, which one thread at 9 µs cannot reach.
 
