@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.server.MetadataState;
 
@@ -31,7 +30,7 @@ class AppendToReturningNodeTest {
         cluster.simulation.runUntil(() -> state.locations().getCurrentNodes(blockId).length == 3);
         cluster.simulation.runFor(Duration.ofMillis(delayMillis));
 
-        AppendResult append = cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
         cluster.runSeconds(3);
 
         assertThat(state.blocks().getHolderDigest(blockId)).isNotEqualTo(digestWithoutNode);
