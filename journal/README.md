@@ -276,3 +276,4 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [3542](3542-overload-on-separate-machines.md) Overload on separate machines
 - [3543](3543-the-speed-ups-on-separate-machines.md) The speed-ups on separate machines
 - [3590](3590-the-speed-ups-at-full-scale.md) Commit ad9adea6 against the previous release at full scale
+- [4204](4204-the-untraced-failures.md) The untraced failures

@@ -545,3 +545,55 @@ reproduction script. Those are not in this repository. [Design decisions](README
 - [3319](3319-a-reader-overtook-a-recovery.md) Bug: a reader got bytes that a running recovery then dropped
 - [3506](3506-a-digest-stayed-unknown.md) A block's digest stayed unknown after finalization
 - [3571](3571-lease-lost-in-a-report-storm.md) A writer lost its lease in a report storm
+- [4000](4000-a-postponed-copy-waited-for-the-idle-scan.md) A postponed copy waited for the idle scan
+- [4001](4001-saturated-nodes-repeated-copies.md) Saturated nodes repeated copies
+- [4002](4002-a-target-that-refuses-orders-held-its-copies.md) A target that refused order connections held its copies for a minute
+- [4003](4003-a-return-during-an-empty-append.md) A digest lacked a node that returned during an empty append
+- [4004](4004-the-block-of-an-idle-stream.md) The block of an idle stream waited for its last replica
+- [4005](4005-raising-the-order-rate.md) Raising the order rate
+- [4050](4050-a-return-waited-for-its-digests.md) A returned rack stayed lost until all its digests were journaled
+- [4051](4051-lease-lost-behind-stalled-reports.md) A writer lost its lease behind stalled report connections
+- [4052](4052-a-shorter-replica-that-did-not-exist.md) A digest waited for a shorter replica that did not exist
+- [4053](4053-blocks-in-two-racks-after-a-pause.md) Blocks were placed in two racks while the nodes reconnected
+- [4054](4054-waits-before-finalization.md) Before finalization, every repair waited for every unreported node
+- [4055](4055-ambiguous-digests.md) An ambiguous digest waited for every node, or named the wrong ones
+- [4056](4056-what-stays-untraced.md) Two observations that stay untraced, and a copy that stays
+- [4100](4100-gateway-and-libhdfs3-without-the-first-block.md) The gateway and libhdfs3 read no block of a file whose first block was unreported
+- [4101](4101-unreadable-during-a-recovery.md) A file was unreadable while its recovery could not make a second replica
+- [4102](4102-one-volume-outage-counted-for-good.md) One volume outage made a member's answers inconclusive for the rest of its process
+- [4103](4103-length-request-behind-disk-calls.md) A stream's request for an open block's length queued behind disk calls
+- [4104](4104-reads-that-still-wait.md) Reads that still wait or fail, and why
+- [4105](4105-slow-calls-to-another-name-of-the-host.md) Slow calls failed if the URI named the host differently
+- [4150](4150-hung-journal-disks-held-calls.md) Hung journal disks held calls without a limit
+- [4151](4151-full-server-disks-stopped-checkpoints.md) Full server disks stopped checkpoints
+- [4152](4152-a-restore-visited-every-open-file.md) A restore visited every open file in one task
+- [4153](4153-an-open-listed-five-million-locations.md) An open listed five million locations
+- [4154](4154-the-largest-concat-deposed-the-active.md) The largest concat deposed the active server
+- [4155](4155-routers-queued-requests-in-the-server.md) Routers queued requests in the server
+- [4156](4156-a-journal-node-without-peers.md) A journal node that reached no peer never caught up
+- [4157](4157-waits-that-protect-data.md) Waits that protect data
+- [4158](4158-overloads-that-stay-open.md) Overloads that stay open
+- [4159](4159-deleting-snapshots-without-the-disk.md) Deleting snapshots without the disk
+- [4200](4200-checks-that-had-become-weaker.md) Checks that had become weaker
+- [4201](4201-why-planted-delays-were-missed.md) Why the black box missed planted delays
+- [4202](4202-compaction-schedules-and-members-in-the-simulator.md) Compaction, schedules and outdated members in the simulator
+- [4203](4203-every-combination-of-faults-on-an-open-block.md) Every combination of faults on an open block
+- [4205](4205-an-unused-append-kept-a-digest-without-its-member.md) An unused append kept a digest without one of its members
+- [4300](4300-a-delayed-call-of-a-gateway.md) A gateway's delayed call replaced a later file
+- [4301](4301-large-chunks-exhausted-a-nodes-heap.md) Readers of large checksum chunks ended storage nodes
+- [4302](4302-block-lists-exhausted-the-s3-gateway.md) Downloads of an object with many blocks ended the S3 gateway
+- [4303](4303-open-uploads-blocked-all-changes.md) One task's open uploads blocked every user's changes
+- [4304](4304-a-damaged-trash-entry.md) One damaged trash entry took its volume out of service
+- [4305](4305-a-full-xfs-volume-failed.md) A full XFS volume failed for good
+- [4306](4306-fsck-omitted-a-snapshots-losses.md) `fsck` without a path omitted a snapshot's lost bytes
+- [4307](4307-copies-onto-a-damaged-inode.md) A block was copied without end onto its damaged inode
+- [4308](4308-a-listing-of-deep-keys.md) An S3 listing of deep keys deposed the active server
+- [4309](4309-times-beyond-the-year-9999.md) A time after the year 9999 broke S3 listings
+- [4310](4310-a-batch-of-escaped-keys.md) `DeleteObjects` refused 1,000 keys with escaped characters
+- [4311](4311-an-undeletable-chunk.md) One undeletable chunk stopped a standby's checkpoints
+- [4312](4312-a-waiting-download-of-a-replaced-file.md) A waiting download failed for good if its file was replaced
+- [4350](4350-idle-streams-took-a-storage-node.md) One client's idle streams took every permit of a storage node
+- [4351](4351-long-polls-took-a-gateway.md) One user's long polls took every permit of an HTTP gateway
+- [4352](4352-damaged-inodes-in-a-journal-nodes-checkpoints.md) A damaged inode among its checkpoints stopped a journal node
+- [4353](4353-a-router-enlarged-a-request-beyond-the-limit.md) A router enlarged a request beyond `rpc.max-request-size`
+- [4354](4354-a-restore-listed-a-large-trash-17-times.md) A restore listed a large trash 17 times
