@@ -10,6 +10,7 @@ Whatever the client writes after leaving is later than the check, and so changes
 
 **A bug in this fix.** The first version used a directory's totals. An independent tester (a model) overwrote a file two levels down with one of its length, and the delayed delete of the directory passed.
 Each edit now also raises the version of its ancestors (`TargetVersionTest`).
+That table first took 512 KiB for each epoch, and 32 parallel simulations then exhausted the tests' heap of 1 GB. It now takes 128 KiB, and those tests have 4 GB.
 
 | Option | Result |
 | --- | --- |

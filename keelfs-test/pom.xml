@@ -13,6 +13,8 @@
   <description>Tests of the whole system.</description>
 
   <properties>
+    <!-- SimulationTest runs one simulated cluster on each processor. -->
+    <test.heap>4g</test.heap>
     <!-- Spark's dependencies are large, so its test runs only with -Dintegration.tags=ecosystem. -->
     <integration.tags>!ecosystem</integration.tags>
     <aws-sdk.version>2.59.7</aws-sdk.version>

@@ -21,12 +21,13 @@ public final class InodeVersions {
     static final long UNKNOWN = Long.MAX_VALUE;
 
     private static final int VERSION_COUNT = 1 << 16;
+    private static final int SUBTREE_VERSION_COUNT = 1 << 14;
 
     private final InodeTable inodes;
     private final AtomicLongArray versionsByInode = new AtomicLongArray(VERSION_COUNT);
 
     /** Like {@code versionsByInode}, for an inode and everything below it. Apply thread only. */
-    private final long[] subtreeVersions = new long[VERSION_COUNT];
+    private final long[] subtreeVersions = new long[SUBTREE_VERSION_COUNT];
 
     /** The last of the rare edits that count as changing every inode. */
     private volatile long globalVersion;
@@ -82,7 +83,7 @@ public final class InodeVersions {
 
     /** Returns the last edit that can have changed {@code inode} or anything below it. Apply thread only. */
     public long getSubtreeVersion(int inode) {
-        return Math.max(globalVersion, subtreeVersions[inode & (VERSION_COUNT - 1)]);
+        return Math.max(globalVersion, subtreeVersions[inode & (SUBTREE_VERSION_COUNT - 1)]);
     }
 
     private final class VersionUpdate implements EditTargets {
@@ -104,7 +105,7 @@ public final class InodeVersions {
             for (int current = inode;
                     current != 0;
                     current = current == DirectoryTree.ROOT ? 0 : inodes.getParent(current)) {
-                subtreeVersions[current & (VERSION_COUNT - 1)] = transactionId;
+                subtreeVersions[current & (SUBTREE_VERSION_COUNT - 1)] = transactionId;
             }
         }
 
