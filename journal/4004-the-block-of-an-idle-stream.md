@@ -18,7 +18,10 @@ A new stamp starts the time again, so a stream that wakes up just before the end
 
 **Cost.** A Rust stream that writes nothing for 2 minutes after a member is lost now loses its lease, and its next write fails. Its saved bytes stay. Java's case needs feature version 5.
 
-**Not fixed.** An open block whose pipeline was short from its start, or whose replication is raised, is still repaired only after its close.
+**Two bugs in this fix,** found by another independent tester (a model). A healthy Java stream lost its lease after `hsync` with `END_BLOCK`, whose short block fitted neither case; such a block now stays open.
+And a block whose replication a snapshot kept higher was closed, but not reopened. `IdleJavaStreamTest` has both.
+
+**Not fixed.** An open block whose pipeline was short from its start, whose replication is raised, or that `END_BLOCK` has ended, is still repaired only after its close.
 
 **Rerun.** Hadoop's client kept 18 idle streams on four storage node processes, one of which was lost. The cluster was healthy after 122 s, and every stream then wrote, closed and read back its bytes.
 

@@ -120,6 +120,43 @@ class IdleJavaStreamTest {
         assertThat(nextBlock.offset()).isEqualTo(BLOCK_SIZE);
     }
 
+    /** Hadoop's {@code hsync} with {@code END_BLOCK} finalizes a block at any length. */
+    @Test
+    void keepsTheLeaseBehindAShortFinalizedBlock() throws IOException {
+        long fileId = cluster.call(new ClientRequest.Create("/file", 0644, CLIENT, true, false, true, 3, BLOCK_SIZE))
+                .fileId();
+        BlockVersion block = cluster.call(
+                        new ClientRequest.AddBlock("/file", fileId, CLIENT, null, List.of("storage-3", "storage-4")))
+                .block();
+        for (SimulatedNode member : cluster.nodes.storageMachines.subList(0, 3)) {
+            cluster.writeReplica(member, block, BLOCK_LENGTH).finalizeReplica();
+        }
+        loseFirstMember();
+
+        LocatedBlock nextBlock = cluster.call(new ClientRequest.AddBlock(
+                "/file",
+                fileId,
+                CLIENT,
+                new BlockVersion(block.blockId(), block.generation(), BLOCK_LENGTH),
+                List.of()));
+
+        assertThat(nextBlock.offset()).isEqualTo(BLOCK_LENGTH);
+    }
+
+    @Test
+    void reopensABlockWhoseReplicationASnapshotKeepsHigher() throws IOException {
+        BlockVersion block = startAppend();
+        cluster.call(new ClientRequest.AllowSnapshots("/"));
+        cluster.call(new ClientRequest.CreateSnapshot("/", "before"));
+        cluster.call(new ClientRequest.SetReplication("/file", 2));
+        loseFirstMember();
+
+        assertThat(cluster.call(new ClientRequest.UpdateBlockForPipeline(CLIENT, block))
+                        .block()
+                        .generation())
+                .isGreaterThan(block.generation());
+    }
+
     @Test
     @ExpectedToFail(
             value = "An open block whose pipeline has every member is not repaired until its close",

@@ -143,9 +143,7 @@ final class IdleBlockMonitor {
             return OptionalLong.of(MIN_DURATION_NANOS);
         }
         ClientProfile profile = ClientProfile.identifyWriter(lease.getClientName());
-        // Before feature version 5, the block of a healthy Java stream cannot be closed without its lease.
-        boolean mustStayOpen =
-                finalized && profile.usesHadoopLibrary() && !blocks.isAtLeast(FeatureVersion.IDLE_BLOCK_CLOSES);
+        boolean mustStayOpen = finalized && profile.usesHadoopLibrary() && needsOpenBlock(lease, blockId);
         if ((!survivors.isEmpty() && !mustStayOpen)
                 || (lease.getSavedBlockLength() > 0
                         && profile.mayAppendWithoutNewStamp()
@@ -153,6 +151,14 @@ final class IdleBlockMonitor {
             return OptionalLong.of(profile.canRecoverPipeline() ? MIN_OPEN_DURATION_NANOS : MIN_FAILED_DURATION_NANOS);
         }
         return OptionalLong.empty();
+    }
+
+    /** Returns whether a Java stream without a pipeline may be healthy, and would lose its lease if its block were closed. */
+    private boolean needsOpenBlock(Lease lease, long blockId) {
+        return !blocks.isAtLeast(FeatureVersion.IDLE_BLOCK_CLOSES)
+                || (blocks.getLastIssuedGeneration(blockId)
+                                == blocks.getVersion(blockId).generation()
+                        && findIdleLength(lease, blocks.getBlockSize(lease.getInode())) == 0);
     }
 
     /** A member that is cut off only from the metadata servers can be declared lost, and still store every packet. */

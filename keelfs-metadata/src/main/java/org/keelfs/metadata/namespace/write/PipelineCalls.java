@@ -361,7 +361,7 @@ public final class PipelineCalls {
                 || blocks.isOpen(blockId)
                 || !blocks.isVersionOf(block, blocks.getLastBlock(file))
                 || !leaseManager.hasIdleAppend(file)
-                || !blocks.canReopenLastBlock(file)) {
+                || blocks.isSealed(blockId)) {
             return;
         }
         Lease lease = leaseManager.requireLease(user, file, clientName);
