@@ -597,3 +597,4 @@ reproduction script. Those are not in this repository. [Design decisions](README
 - [4352](4352-damaged-inodes-in-a-journal-nodes-checkpoints.md) A damaged inode among its checkpoints stopped a journal node
 - [4353](4353-a-router-enlarged-a-request-beyond-the-limit.md) A router enlarged a request beyond `rpc.max-request-size`
 - [4354](4354-a-restore-listed-a-large-trash-17-times.md) A restore listed a large trash 17 times
+- [4313](4313-a-failover-failed-an-operators-query.md) A failover failed an operator's query

@@ -19,6 +19,21 @@ import org.keelfs.metadata.editlog.EditLog;
  * long as the process. Apart from {@code submit}, call it on the apply thread.
  */
 public final class AdminDispatcher implements AdminService {
+    /** The operations that change nothing, and that a client may therefore repeat at the next active server. */
+    private static final Set<String> QUERY_NAMES = Set.of(
+            "status",
+            "audit",
+            "balancer-status",
+            "preview-block-loss",
+            "preview-history-discard",
+            "fsck",
+            "fsck-path",
+            "fsck-maintenance",
+            "explain-block",
+            "snapshot-roots",
+            "watches",
+            "upgrade-status");
+
     private record ActiveEpoch(EditLog editLog, AdminHandlers handlers) {}
 
     private record Call(Operator operator, String operationName, ByteString request, Reply<ByteString> reply) {}
@@ -61,12 +76,15 @@ public final class AdminDispatcher implements AdminService {
     public void failPendingCalls() {
         List<Call> calls = List.copyOf(pendingCalls);
         pendingCalls.clear();
-        calls.forEach(
-                call -> call.reply()
-                        .fail(
-                                new ClientException(
-                                        ErrorKind.IO,
-                                        "the server was deposed during the call; 'keelfs admin audit' shows whether an action took effect")));
+        for (Call call : calls) {
+            call.reply()
+                    .fail(
+                            QUERY_NAMES.contains(call.operationName())
+                                    ? new ClientException(ErrorKind.STANDBY, "the server was deposed during the call")
+                                    : new ClientException(
+                                            ErrorKind.IO,
+                                            "the server was deposed during the call; 'keelfs admin audit' shows whether an action took effect"));
+        }
     }
 
     @Override

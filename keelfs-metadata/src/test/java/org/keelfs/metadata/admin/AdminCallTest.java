@@ -189,6 +189,32 @@ class AdminCallTest {
     }
 
     @Test
+    void repeatsAQueryOfADeposedServerAtItsSuccessor() {
+        Server deposed = servers.get(0);
+        deposed.active = true;
+        deposed.dispatcher.activate(deposed, new AdminHandlers().add(RepairOperations.FSCK, (_, _, _) -> {}));
+        CompletableFuture<Object> outcome = new CompletableFuture<>();
+        client.submit(
+                Operator.OBSERVER,
+                RepairOperations.FSCK,
+                FsckRequest.getDefaultInstance(),
+                new CallbackReply<>(outcome::complete, outcome::complete));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        Server successor = servers.get(1);
+        successor.active = true;
+        successor.dispatcher.activate(
+                successor,
+                new AdminHandlers()
+                        .add(RepairOperations.FSCK, (_, _, reply) -> reply.succeed(FsckReport.getDefaultInstance())));
+        deposed.active = false;
+        deposed.dispatcher.deactivate();
+        deposed.dispatcher.failPendingCalls();
+
+        assertThat(simulation.awaitResult(outcome)).isInstanceOf(FsckReport.class);
+    }
+
+    @Test
     void saysThatActionMayHaveTakenEffectWhenServerDiesBeforeItsReply() {
         servers.get(0).loseQuorumDuringAction = true;
         servers.get(0).promote();
