@@ -18,8 +18,9 @@ A new stamp starts the time again, so a stream that wakes up just before the end
 
 **Cost.** A Rust stream that writes nothing for 2 minutes after a member is lost now loses its lease, and its next write fails. Its saved bytes stay. Java's case needs feature version 5.
 
-**Two bugs in this fix,** found by another independent tester (a model). A healthy Java stream lost its lease after `hsync` with `END_BLOCK`, whose short block fitted neither case; such a block now stays open.
-And a block whose replication a snapshot kept higher was closed, but not reopened. `IdleJavaStreamTest` has both.
+**Three bugs in this fix,** found by another independent tester (a model). A healthy Java stream lost its lease after `hsync` with `END_BLOCK`, whose short block fitted neither case; such a block now stays open.
+And a block whose replication a snapshot kept higher was closed, but not reopened. Nor was one whose reserved quota another file had taken meanwhile; it now is, so that directory can exceed its quota by this block.
+`IdleJavaStreamTest` has all three.
 
 **Not fixed.** An open block whose pipeline was short from its start, whose replication is raised, or that `END_BLOCK` has ended, is still repaired only after its close.
 

@@ -158,6 +158,18 @@ class IdleJavaStreamTest {
     }
 
     @Test
+    void reopensABlockWhoseReservedQuotaIsGone() throws IOException {
+        BlockVersion block = startAppend();
+        loseFirstMember();
+        cluster.call(new ClientRequest.SetQuota("/", Long.MAX_VALUE, 3L * BLOCK_LENGTH));
+
+        assertThat(cluster.call(new ClientRequest.UpdateBlockForPipeline(CLIENT, block))
+                        .block()
+                        .generation())
+                .isGreaterThan(block.generation());
+    }
+
+    @Test
     @ExpectedToFail(
             value = "An open block whose pipeline has every member is not repaired until its close",
             failure = "copies of the open block")

@@ -365,8 +365,7 @@ public final class PipelineCalls {
             return;
         }
         Lease lease = leaseManager.requireLease(user, file, clientName);
-        quotas.checkFileGrowth(
-                file, Math.max(0, inodes.getBlockSize(file) - blocks.getLength(blockId)) * inodes.getReplication(file));
+        // The append has passed the quota already, and its stream cannot recover from a refusal here.
         int[] members = locator.getHoldersForChange(blockId, lease.getMinReplicaCount());
         cluster.openBlocks().recordSessions(members);
         edits.appendServerEdit(NamespaceEdit.newBuilder()
