@@ -17,6 +17,10 @@ import org.slf4j.LoggerFactory;
  */
 final class OutgoingCopy {
     private static final Logger LOG = LoggerFactory.getLogger(OutgoingCopy.class);
+    private static final ReadResult VOLUME_TIMED_OUT = new ReadResult(null, "the source volume has timed out", true);
+
+    /** {@code error} is set if {@code piece} is null. */
+    private record ReadResult(@Nullable Piece piece, String error, boolean isLast) {}
 
     /** Sends the pieces of one copy. */
     interface PieceSender {
@@ -64,22 +68,27 @@ final class OutgoingCopy {
             // Waiting comes before reading, so that no piece waits in memory.
             long byteCount = Math.min(offset + CopyProtocol.PIECE_BYTES, version.getLength()) - chargedBytes;
             chargedBytes += byteCount;
-            context.limiter().runWhenAllowed(byteCount, () -> context.workers().execute(this::readAndSendPiece));
+            context.limiter().runWhenAllowed(byteCount, this::startRead);
         }
     }
 
+    /** A read that stalls fails the copy at the volume's timeout. Its worker closes the reader when the disk call returns. */
+    private void startRead() {
+        context.runOnWorker(this::readNextPiece, VOLUME_TIMED_OUT, this::sendPiece);
+    }
+
     /** Runs on a worker. */
-    private void readAndSendPiece() {
+    private ReadResult readNextPiece() {
         try {
             Piece piece = readPiece();
             boolean isLast = offset == version.getLength();
             if (isLast) {
                 closeReader();
             }
-            context.completions().execute(() -> sendPiece(createMessage(piece), isLast));
+            return new ReadResult(piece, "", isLast);
         } catch (IOException e) {
             closeReader();
-            context.completions().execute(() -> sendPiece(CopyPiece.newBuilder().setError(e.toString()), true));
+            return new ReadResult(null, e.toString(), true);
         }
     }
 
@@ -108,12 +117,15 @@ final class OutgoingCopy {
         return message;
     }
 
-    private void sendPiece(CopyPiece.Builder message, boolean isLast) {
+    private void sendPiece(ReadResult result) {
+        Piece piece = result.piece();
+        CopyPiece.Builder message =
+                piece != null ? createMessage(piece) : CopyPiece.newBuilder().setError(result.error());
         reading = false;
         if (!aborted) {
-            sender.sendPiece(message, isLast);
+            sender.sendPiece(message, result.isLast());
         }
-        if (!isLast) {
+        if (!result.isLast()) {
             continueCopy();
         }
     }

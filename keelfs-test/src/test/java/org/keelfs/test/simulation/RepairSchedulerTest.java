@@ -25,6 +25,7 @@ import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** Where replicas go, in which order, and by when (P5). Times are virtual. */
@@ -50,6 +51,38 @@ class RepairSchedulerTest {
 
         assertThat(usedNodes).hasSize(9);
         cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A few slow copies can miss the stated time, because two share a node while others are idle",
+            failure = "trials that missed the stated time")
+    void repairsAFewSlowBlocksWithinTheStatedTime() throws IOException {
+        int length = 2_000_000;
+        int blockCount = 4;
+        // No two blocks share a holder, and the third rack has one node for each block.
+        int statedSeconds = 10 + length / BYTES_PER_SECOND * 5 / 4;
+        List<Integer> lateSeeds = new ArrayList<>();
+        for (int seed = 1; seed <= 8; seed++) {
+            ScriptedCluster seeded = new ScriptedCluster(seed, 3 * blockCount, SETTINGS);
+            List<Long> blockIds = new ArrayList<>();
+            for (int index = 0; index < blockCount; index++) {
+                OpenFile file = seeded.createFile("/file-" + index, 2, 3 * index, 3 * index + 1);
+                blockIds.add(seeded.finishFile(file, file.members(), length));
+            }
+            for (int index = 0; index < blockCount; index++) {
+                seeded.call(new ClientRequest.SetReplication("/file-" + index, 3));
+            }
+            seeded.runSeconds(statedSeconds);
+            if (blockIds.stream()
+                    .anyMatch(blockId -> seeded.findHolders(blockId).size() < 3)) {
+                lateSeeds.add(seed);
+            }
+            seeded.runSeconds(60);
+            blockIds.forEach(blockId -> assertThat(seeded.findHolders(blockId)).hasSize(3));
+        }
+
+        assertThat(lateSeeds).as("trials that missed the stated time").isEmpty();
     }
 
     @Test

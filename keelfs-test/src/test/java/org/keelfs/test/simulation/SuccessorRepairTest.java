@@ -20,6 +20,7 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.junit.ExpectedToFail;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** A new active server repeats no copy of its predecessor (P3), and delays no other repair. */
@@ -45,6 +46,25 @@ class SuccessorRepairTest {
 
         cluster.assertOrderCounts(4, 0);
         assertThat(cluster.getStatus().getUnderReplicatedBlocks()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A failover cancels the running copies, and the successor repeats them from the start",
+            failure = "copy orders.*Expected size: 1 but was: 2")
+    void repeatsNoRunningCopyAfterItsPredecessorCrashes() throws IOException {
+        int length = 2_000_000;
+        OpenFile file = cluster.createFile("/file", 2, 0, 1);
+        long blockId = cluster.finishFile(file, file.members(), length);
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(1, 0);
+        assertThat(cluster.findHolders(blockId)).hasSize(2);
+        cluster.failOver();
+        cluster.runSeconds(40);
+
+        cluster.assertReplicas(blockId, 3, length);
+        assertThat(cluster.getOrders(Order.KindCase.COPY)).as("copy orders").hasSize(1);
     }
 
     @Test
