@@ -598,3 +598,6 @@ reproduction script. Those are not in this repository. [Design decisions](README
 - [4353](4353-a-router-enlarged-a-request-beyond-the-limit.md) A router enlarged a request beyond `rpc.max-request-size`
 - [4354](4354-a-restore-listed-a-large-trash-17-times.md) A restore listed a large trash 17 times
 - [4313](4313-a-failover-failed-an-operators-query.md) A failover failed an operator's query
+- [4010](4010-copies-from-a-hung-volume.md) Copies from a hung volume waited for a minute
+- [4011](4011-a-failover-repeats-running-copies.md) A failover repeats the running copies
+- [4012](4012-slow-copies-share-a-node.md) A few slow copies share a node while others are idle
