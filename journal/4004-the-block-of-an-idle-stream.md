@@ -22,6 +22,9 @@ A new stamp starts the time again, so a stream that wakes up just before the end
 And a block whose replication a snapshot kept higher was closed, but not reopened. Nor was one whose reserved quota another file had taken meanwhile; it now is, so that directory can exceed its quota by this block.
 `IdleJavaStreamTest` has all three.
 
+**A fourth is open.** The closed block no longer holds the decommission of its other members, and the stream knows no others, so it fails once they are stopped (`keepsAMemberOfAnIdleAppendInService`).
+The fix stays, because that takes a loss and two decommissions and ends in an error, while the old bug took one loss.
+
 **Not fixed.** An open block whose pipeline was short from its start, whose replication is raised, or that `END_BLOCK` has ended, is still repaired only after its close.
 
 **Rerun.** Hadoop's client kept 18 idle streams on four storage node processes, one of which was lost. The cluster was healthy after 122 s, and every stream then wrote, closed and read back its bytes.

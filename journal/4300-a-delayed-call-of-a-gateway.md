@@ -24,5 +24,5 @@ That table first took 512 KiB for each epoch, and 32 parallel simulations then e
 **Tests.** `HttpGatewayIT.delayedCallKeepsWhatItsClientWroteAfterLeaving` and `S3GatewayIT.delayedCommitKeepsWhatItsClientWroteAfterLeaving` hold a call in the gateway's socket. All eight cases fail without the guard.
 
 **What no gateway can fix.** A proxy can deliver a request after its client has left, and a thawed machine can get the client's FIN long after the request. Until then the gateway receives the same bytes as from a client that
-has just sent that request and still waits, which it must serve. Only the client can tell them apart: by `If-Match`, or by an [attempt number](3158-attempts-of-an-sdk-request.md).
+has just sent that request and still waits, which it must serve. Only the client can tell them apart: by `If-Match`, or by an [attempt number](3158-attempts-of-an-sdk-request.md). `delayedCallBehindAProxyKeepsALaterFile` is the expected failure.
 A late upload can also create a key again that was deleted meanwhile, because an absent file has no version.

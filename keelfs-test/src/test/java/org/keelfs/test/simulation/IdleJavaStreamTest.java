@@ -11,6 +11,8 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -167,6 +169,25 @@ class IdleJavaStreamTest {
                         .block()
                         .generation())
                 .isGreaterThan(block.generation());
+    }
+
+    /** The stream knows only the nodes of its append's reply. */
+    @Test
+    @ExpectedToFail(
+            value = "The closed block of an idle append does not hold the decommission of its members",
+            failure = "the states of the remaining members")
+    void keepsAMemberOfAnIdleAppendInService() throws IOException {
+        var _ = startAppend();
+        loseFirstMember();
+        cluster.call(new ClientRequest.SetReplication("/file", 2));
+        List<SimulatedNode> members = cluster.nodes.storageMachines.subList(1, 3);
+
+        members.forEach(member -> cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, member));
+        cluster.runSeconds(140);
+
+        assertThat(members.stream().map(cluster::getNodeState))
+                .as("the states of the remaining members")
+                .anyMatch(state -> state != StorageNodeStatus.State.DECOMMISSIONED);
     }
 
     @Test

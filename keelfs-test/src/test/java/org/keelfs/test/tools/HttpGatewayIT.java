@@ -560,6 +560,29 @@ class HttpGatewayIT {
         }
     }
 
+    /** The socket stays open, as a proxy's does after its own client has left. */
+    @Test
+    @ExpectedToFail(
+            value = "A gateway cannot tell that the client behind a proxy has left and has written a later file",
+            failure = "the later file")
+    void delayedCallBehindAProxyKeepsALaterFile() throws Exception {
+        Path file = new Path("/user/ana/behind-proxy");
+        webHdfs.create(file).close();
+        var configuration = ClientConfiguration.createHadoopConfiguration(cluster.getConfiguration());
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (var delay = DelayingSocketFactory.delayCall(configuration, "delete", 0);
+                HttpGateway other = new HttpGateway(
+                        cluster.getConfiguration(), configuration, new InetSocketAddress(loopback, 0), List.of());
+                Socket socket = new Socket(loopback, other.getPort())) {
+            socket.getOutputStream().write(formatUpload("DELETE", file, "DELETE", 0, ""));
+            await().atMost(TIMEOUT).until(delay.start()::isDone);
+            webHdfs.create(file).close();
+            delay.end().complete(null);
+            assertThat(new Scanner(socket.getInputStream(), UTF_8).nextLine()).startsWith("HTTP/1.1");
+        }
+        assertThat(hdfs.exists(file)).as("the later file").isTrue();
+    }
+
     @Test
     void waitingChangeIsCancelledWhileALaterRequestOfItsUserWaits() throws IOException {
         Path file = new Path("/user/ana/cancelled/before-status");
