@@ -277,3 +277,5 @@ Each gives the problem, the options with their numbers, and the choice. Those fr
 - [3543](3543-the-speed-ups-on-separate-machines.md) The speed-ups on separate machines
 - [3590](3590-the-speed-ups-at-full-scale.md) Commit ad9adea6 against the previous release at full scale
 - [4204](4204-the-untraced-failures.md) The untraced failures
+- [4400](4400-what-the-later-fixes-cost.md) What the later fixes cost
+- [4401](4401-scenarios-after-the-later-fixes.md) The scenarios at full scale after the later fixes
